@@ -59,6 +59,9 @@ func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
 	if f.lines {
 		return scenario.RandomLines(seed)
 	} else if f.backup {
+		if seed%3 == 0 {
+			return scenario.RandomOffAir(seed)
+		}
 		return scenario.RandomBackup(seed)
 	}
 	return scenario.Random(seed)

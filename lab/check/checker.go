@@ -84,6 +84,7 @@ type Checker struct {
 	peers      [][]ProcID // each peer's processes, oldest first
 	procs      []*process
 	partitions []partition
+	offAir     spans // from each end that the operator made to the reopening
 	faults     []report.Fault
 	notes      []string
 	violations []report.Violation

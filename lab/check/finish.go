@@ -62,6 +62,7 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 	viewers = slices.DeleteFunc(viewers, func(v viewer) bool { return c.hosts[v.host].Kind == scenario.Relay })
 	live{c}.report(r, viewers, totals.Traffic)
 	c.Archive.report(r, totals)
+	c.judgeOffAir(viewers)
 	c.Console.judge(r, viewers)
 	c.reportBreaches(r)
 	c.reportViolations(r)

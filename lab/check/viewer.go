@@ -14,6 +14,7 @@ type viewer struct {
 	originDown spans
 	suspended  spans // that, or no path led to the origin, or the viewer was frozen or dishonest
 	wide       bool  // its line can download the stream for all who are on it
+	ended      spans // the broadcast was ended, for all that the viewer could know
 }
 
 // viewer takes when each origin was down.
@@ -22,7 +23,9 @@ func (c *Checker) viewer(p *process, down []spans) viewer {
 	if len(down) > 1 {
 		originDown = c.origins.outOfReach(p.host, down)
 	}
-	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest), false}
+	v := viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest), false, c.mayBeEnded(p.host, down)}
+	v.suspended = union(v.suspended, v.ended)
+	return v
 }
 
 // inState is when one of the states stood.
@@ -72,14 +75,13 @@ func (v viewer) judgeStates(behind, elsewhere spans) {
 	}
 
 	// A source that comes back starts at the next chunk, and needs a second for it.
-	// Nothing in a scenario ends the broadcast.
 	truths := []struct {
 		state string
 		holds spans
 	}{
 		{stateBehind, union(behind, spans{{v.alive.from, v.admitted}})},
-		{stateIdle, union(v.originDown.widen(0, 2*time.Second), spans{{-forever, time.Second}})},
-		{stateEnded, nil},
+		{stateIdle, union(union(v.originDown, v.ended).widen(0, 2*time.Second), spans{{-forever, time.Second}})},
+		{stateEnded, v.toldEnded()},
 	}
 	for _, t := range truths {
 		if s, ok := v.inState(t.state).minus(t.holds).minus(v.paused).minus(v.dishonest).longerThan(staleLimit); ok {

@@ -43,6 +43,23 @@ var records = []recordCase{
 	{"queued after admission", SilentBehind, func(r run) { reported(r, "queued", 27, 41.5) }},
 	{"idle with the source running", StaleReport, func(r run) { reported(r, "source-idle", 27, 41.5) }},
 	{"ended with nobody ending it", StaleReport, func(r run) { reported(r, "ended", 27, 41.5) }},
+	{"ended by the operator", "", func(r run) {
+		r.offAir = spans{{at(20), at(40)}}
+		reported(r, "ended", 21, 41.5)
+	}},
+	{"playing through an end", OffAir, func(r run) {
+		r.offAir = spans{{at(20.5), at(23.5)}}
+		r.watcher(58)
+	}},
+	{"archiving a second from off air", OffAir, func(r run) {
+		r.offAir = spans{{at(9), at(10)}}
+		for range 3 {
+			p := r.watcher(8)
+			r.gap(p, 9, 9)
+			r.play(p, 10, 58, 1.5)
+		}
+		r.archived(1, 2, 3)
+	}},
 	{"idle with the origin frozen", "", func(r run) {
 		r.Pause(at(20), 0, true)
 		r.Pause(at(40), 0, false)

@@ -47,6 +47,7 @@ func (w *diary) AddHost(h Host)                         { w.hosts = append(w.hos
 func (w *diary) Stop(p Process, how scenario.Action)    { w.note(how, p.Peer) }
 func (w *diary) Pause(p Process, on bool)               { w.note("pause", p.Peer, on) }
 func (w *diary) Alter(p Process)                        { w.note("alter", p.Peer, p.Traits) }
+func (w *diary) SetEnded(p Process, ended bool)         { w.note("end", p.Peer, ended) }
 func (w *diary) Rot(p Process)                          { w.note("rot", p.Peer) }
 func (w *diary) Pledge(p Process, bytes int64)          { w.note("pledge", p.Peer, bytes) }
 func (w *diary) Partition(id int, hosts []check.HostID) { w.note("partition", id, hosts) }

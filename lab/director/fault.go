@@ -222,6 +222,12 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 	case scenario.Starve:
 		d.alter(p, func() { p.starves++ })
 		return func() { d.alter(p, func() { p.starves-- }) }
+	case scenario.End:
+		if p.paused {
+			return func() {} // its console does not answer
+		}
+		d.setEnded(p, true)
+		return func() { d.reopen(p) }
 	case scenario.Fill:
 		d.alter(p, func() { p.fills++ })
 		return func() { d.alter(p, func() { p.fills-- }) }
@@ -229,6 +235,22 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		d.alter(p, func() { p.Misbehaviours = append(slices.Clip(p.Misbehaviours), f.Do) })
 		return func() { d.alter(p, func() { p.Misbehaviours = withoutOne(p.Misbehaviours, f.Do) }) }
 	}
+}
+
+func (d *Director) setEnded(origin *peer, ended bool) {
+	d.checker.SetEnded(d.now, ended)
+	d.world.SetEnded(origin.Process, ended)
+}
+
+// reopen uses the console of the origin that ended the broadcast, or else the other's. It tries each second until one answers.
+func (d *Director) reopen(ender *peer) {
+	for _, p := range append([]*peer{ender}, d.peers...) {
+		if p.IsOrigin() && p.running && !p.paused {
+			d.setEnded(p, false)
+			return
+		}
+	}
+	d.at(d.now+time.Second, func() { d.reopen(ender) })
 }
 
 // setPledges gives the keeper the latest pledge that stands, or its crowd's if

@@ -33,6 +33,8 @@ type World interface {
 	Rot(p Process)
 	// Pledge changes a running keeper's pledge as its owner would. Zero retires it.
 	Pledge(p Process, bytes int64)
+	// SetEnded ends or reopens the broadcast at a running origin, as its operator would.
+	SetEnded(p Process, ended bool)
 
 	// Partition lets hosts reach each other and nobody else, until Heal. Several
 	// can stand at once, and two hosts talk only if none parts them.

@@ -72,6 +72,8 @@ func (w *world) Refuses(feature string) error {
 	switch {
 	case feature == director.FeatureSteady:
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
+	case action == scenario.End:
+		return errors.New("only the simulator ends the broadcast")
 	case w.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
 	case slices.Contains(SwitchedActions, action) && !w.machines.each(func(m *machine) bool { return m.switches })():
@@ -220,3 +222,6 @@ func (w *world) Throttle(id check.HostID, uploadMbps float64) {
 func (w *world) Readdress(id check.HostID) {
 	w.changeLines(w.hosts[id].atAddress, func(l *fabric.Line) { l.Address = l.Address.Next() })
 }
+
+// SetEnded is never called, since Refuses names it.
+func (*world) SetEnded(director.Process, bool) {}

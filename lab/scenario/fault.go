@@ -48,6 +48,7 @@ const (
 	Fill      Action = "fill"
 	Retire    Action = "retire"
 	Pledge    Action = "pledge"
+	End       Action = "end"
 	Tamper    Action = "tamper"
 	Withhold  Action = "withhold"
 	Boast     Action = "boast"
@@ -64,7 +65,7 @@ var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Discard}
-	Actions       = slices.Concat(Stops, []Action{Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

@@ -35,3 +35,18 @@ func RandomBackup(seed uint64) *Scenario {
 	}
 	return s
 }
+
+// RandomOffAir is RandomBackup in which the operator also ends the broadcast and reopens it, around a fault at the other origin.
+func RandomOffAir(seed uint64) *Scenario {
+	s, g := RandomBackup(seed), generator{rand.New(rand.NewPCG(seed, 0x6f6666))}
+	near := pick(g, slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool { return !f.Who.IsOrigin() })...)
+	end := Fault{At: Fixed(near.At[0] + g.between(-2, near.For[0]+1)), For: Fixed(g.between(0.5, 6)), Do: End, Who: WhoOrigin}
+	if near.Who == WhoOrigin {
+		end.Who = WhoBackup
+	}
+	s.Faults = append(s.Faults, end)
+	if err := s.Complete(); err != nil {
+		panic(err)
+	}
+	return s
+}

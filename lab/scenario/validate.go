@@ -189,6 +189,7 @@ func (f *Fault) validate(p *problems, crowds []string) {
 		p.require(f.MB == Range{}, "mb goes with pledge only")
 	}
 	p.require(!f.Who.IsOrigin() || !slices.Contains(Controls, f.Do), "the origin cannot %s: it is no keeper", f.Do)
+	p.require(f.Do != End || f.Who.IsOrigin(), "only the origin or the backup can end the broadcast")
 	p.span("offset_s", f.Offset, -1e9, 1e9)
 	p.require((f.Do == Skew) == (f.Offset != Range{}), "skew needs offset_s, and nothing else takes it")
 	p.require(!f.Who.IsOrigin() || !slices.Contains(Misbehaviours, f.Do), "the origin cannot %s: every promise rests on it", f.Do)

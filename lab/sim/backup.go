@@ -30,6 +30,7 @@ func (s *simulation) broadcasterConfig(p *process, spec director.Process, origin
 	if spec.Backup {
 		config.Backup, config.Addr, config.Upload = true, backupAddress, rateOf(s.scenario.Backup.UploadMbps)
 	}
+	p.keepDecisions(&config)
 	return config
 }
 

@@ -18,8 +18,10 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/misbehave"
@@ -29,7 +31,8 @@ import (
 // role is what joins a keeper's or the origin's archive to its live part, as the daemon does.
 type role struct {
 	chunk     func(*chunk.Chunk)
-	unshown   func(*chunk.Chunk) // the origin's
+	unshown   func(*chunk.Chunk)                 // the origin's
+	offAir    func(offair.Stretch, unit.Instant) // the origin's
 	spare     live.RecentMean
 	conduct   misbehave.Keeper
 	pledge    *keeper.Pledge       // a keeper's
@@ -120,6 +123,7 @@ func (a *archivist) applyPledge() {
 func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
+	a.offAir, feed.DecisionsKnownUntil = feed.OffAir, a.process.origin.Full.DecisionsKnownUntil
 	a.main(func() {
 		r, err := registrar.Open(a.ctx, cfg, feed, a.claim)
 		must(err)

@@ -23,12 +23,13 @@ import (
 
 // disk is what the daemon keeps in a peer's data folder. Only its host's events touch it.
 type disk struct {
-	played   uint64
-	reserved []reservation // an origin's, oldest first
-	full     bool
-	quota    int64 // a keeper's pledge, in bytes
-	retiring bool
-	archive  *fakedisk.FS // nil until a keeper or the origin has started on it
+	played    uint64
+	reserved  []reservation    // an origin's, oldest first
+	decisions []savedDecisions // likewise
+	full      bool
+	quota     int64 // a keeper's pledge, in bytes
+	retiring  bool
+	archive   *fakedisk.FS // nil until a keeper or the origin has started on it
 }
 
 type reservation struct {
@@ -43,6 +44,7 @@ const rollbackAge = 30 * time.Second
 func (d *disk) rollBack(now time.Duration) {
 	d.played -= min(d.played, uint64(rollbackAge/time.Second))
 	d.reserved = slices.DeleteFunc(d.reserved, func(r reservation) bool { return r.at > now-rollbackAge })
+	d.decisions = slices.DeleteFunc(d.decisions, func(s savedDecisions) bool { return s.at > now-rollbackAge })
 	if d.archive != nil {
 		d.archive.RollBack()
 	}

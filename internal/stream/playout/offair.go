@@ -20,6 +20,8 @@ func (o *shownOffAir) note(s *chunk.Slice) {
 	switch {
 	case s.Marks&chunk.Ended == 0:
 		o.over = o.over || same && s.Time > o.To
+	case s.Run == o.run && o.epoch == 0 && s.Time.Sub(o.To) < giveUpAfter: // the stream confirms what a joiner was told
+		o.epoch, o.To = s.Pos.Epoch(), max(o.To, s.Time+1)
 	case !same || o.over && s.Time > o.To:
 		*o = shownOffAir{Stretch: offair.Stretch{From: s.Time, To: s.Time + 1}, run: s.Run, epoch: s.Pos.Epoch()}
 	default:
