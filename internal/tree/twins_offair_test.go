@@ -30,7 +30,12 @@ func TestAnOriginThatWasCutOffShowsNothingFromOffAir(t *testing.T) {
 				}
 				w.run(500 * time.Millisecond)
 				w.parted = nil
-				w.run(6 * time.Second)
+				for range 60 {
+					w.run(100 * time.Millisecond)
+					if !reopens {
+						w.expect("as the line comes back", playout.Ended, []*machine{viewers[0].machine})
+					}
+				}
 				for _, s := range viewers {
 					w.expect("in the end", map[bool]playout.State{true: playout.Live, false: playout.Ended}[reopens], []*machine{s.machine})
 					for _, second := range s.seconds {

@@ -24,7 +24,7 @@ func (p *Player) Announce(run uint64, at unit.Instant, ended bool) {
 // a bulletin counts only when the stream has stopped coming, or is from an earlier run.
 func (p *Player) ended(now unit.Instant) bool {
 	tip, a := p.Store.tip, p.announced
-	marked := tip != nil && tip.Marks&chunk.Ended != 0
+	marked := tip != nil && (tip.Marks&chunk.Ended != 0 || p.offAir.outdates(tip))
 	switch {
 	case a.run == 0 || p.Lateness(now) <= idleMarkValid:
 		return marked

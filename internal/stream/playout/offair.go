@@ -34,7 +34,13 @@ func (o *shownOffAir) noteBeforeJoining(run uint64, at unit.Instant) {
 	*o = shownOffAir{Stretch: offair.Stretch{From: at.Add(-giveUpAfter), To: at}, run: run}
 }
 
-// touches reports whether another epoch on the same clock made the chunk then. The one that ended has judged its own chunks, and knows more of their source.
+// touches reports whether another epoch on the same clock made the chunk then, or before an end that still stands.
+// The one that ended has judged its own chunks, and knows more of their source.
 func (o *shownOffAir) touches(c *chunk.Chunk) bool {
-	return c.Run == o.run && chunk.EpochOf(c.Seq) != o.epoch && o.Touches(c.Time, 2*midChunk)
+	return c.Run == o.run && chunk.EpochOf(c.Seq) != o.epoch && (o.Touches(c.Time, 2*midChunk) || !o.over && c.Time < o.To)
+}
+
+// outdates reports whether another epoch signed a slice before it could have heard of an end that still stands. Such a slice shows no reopening.
+func (o *shownOffAir) outdates(s *chunk.Slice) bool {
+	return s.Run == o.run && s.Pos.Epoch() != o.epoch && !o.over && s.Time.Sub(o.To) < midChunk
 }

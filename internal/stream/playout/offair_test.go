@@ -18,7 +18,11 @@ func TestAViewerThatWasToldOfTheEndPlaysNothingThatAnotherRunMadeThen(t *testing
 		v := newViewer(0).ask(ends)
 		tell(v)
 		before := v.Chunks
-		v.until(3.1).get(other.chunk(1)...).get(other.chunk(2)...).until(4.1).get(other.chunk(3)...)
+		v.until(3.1).get(other.chunk(1)...)
+		if v.State() != Ended {
+			t.Errorf("told %s, it takes the backlog for a reopening: %v", name, v.output)
+		}
+		v.get(other.chunk(2)...).until(4.1).get(other.chunk(3)...)
 		if v.Chunks != before+1 || v.Played != uint64(other.first)+3 {
 			t.Errorf("told %s, it shows %v", name, v.output)
 		}
