@@ -128,13 +128,3 @@ func (c *Clock) age(now, t unit.Instant) time.Duration {
 	}
 	return age
 }
-
-// local returns about when the stream's clock read t, by the local clock. A new run that has not answered
-// is taken to have the last one's clock, unless that makes its slices too old to be true.
-func (c *Clock) local(now, t unit.Instant) unit.Instant {
-	age := c.age(now, t)
-	if s := &c.stream; s.run != c.Run && age > MaxLag {
-		return t.Add(-s.sliceOffset)
-	}
-	return now.Add(-age)
-}

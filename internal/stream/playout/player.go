@@ -201,7 +201,7 @@ func (p *Player) playWhole(now unit.Instant) {
 	if p.next = max(p.next, p.Store.base); p.holdsBack(now) {
 		return
 	}
-	for ; p.next < p.Store.head; p.next++ {
+	for ; p.next < p.Store.head && !p.awaitsTime(now, p.Store.tip); p.next++ {
 		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
 			p.play(now, s)
 		}
@@ -218,14 +218,21 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 	return held
 }
 
+// mayOverlap reports whether a slice's run may hold seconds that the viewer has had. A run on another clock can only if there are two origins, and it comes soon.
+func (p *Player) mayOverlap(now unit.Instant, s *chunk.Slice) bool {
+	twoOrigins := p.TwoOrigins || !chunk.SameOrigin(p.Played, s.Seq)
+	return p.Admitted() && (s.Run == p.run || twoOrigins && now.Sub(p.playedAt) <= MaxLag)
+}
+
+// awaitsTime reports whether a slice's chunk must wait until its run has told the time. Only that shows whether it is older than what was played.
+func (p *Player) awaitsTime(now unit.Instant, s *chunk.Slice) bool {
+	return s.Run != p.run && s.Run != p.Clock.Run && p.mayOverlap(now, s)
+}
+
 // isPast reports whether the viewer has already got further into the source than a chunk, under another run.
-// A run on another clock can overlap the last one only if there are two origins, and it comes soon.
 func (p *Player) isPast(now unit.Instant, c *chunk.Chunk) bool {
-	twoOrigins := p.TwoOrigins || !chunk.SameOrigin(p.Played, c.Seq)
-	if !p.Admitted() || c.Run != p.run && (!twoOrigins || now.Sub(p.playedAt) > MaxLag) {
-		return false
-	}
-	return p.recent.Covers(c, p.Clock.local(now, c.Time).Sub(p.began.Add(p.doubt)))
+	began := now.Add(-p.Clock.age(now, c.Time))
+	return p.recent.Covers(c, began.Sub(p.began.Add(p.doubt)))
 }
 
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
@@ -235,7 +242,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.isPast(now, c) || p.offAir.touches(c) {
+	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.offAir.touches(c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()

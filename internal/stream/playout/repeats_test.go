@@ -37,7 +37,7 @@ func TestAViewerPlaysNoSecondAgainFromAnOriginWhoseClockItDoesNotKnow(t *testing
 		first, other := origin{run: 7}, origin{run: 8, skew: skew}
 		v := newViewer(0).ask(first)
 		var played []int
-		for second := range 5 {
+		for second := 3; second < 5; second++ {
 			v.until(float64(second))
 			played = v.give(played, first, chunk.Number(1, 100), 0, second, 0)
 		}
@@ -45,8 +45,9 @@ func TestAViewerPlaysNoSecondAgainFromAnOriginWhoseClockItDoesNotKnow(t *testing
 		for second := 2; second < 7; second++ {
 			played = v.give(played, other, chunk.Number(2, 900), 2, second, 0)
 		}
-		if !slices.Equal(played, []int{0, 1, 2, 3, 4, 5, 6}) {
-			t.Errorf("with clocks %v apart, it played %v", skew, played)
+		v.ask(other).until(7.5)
+		if !slices.Equal(played, []int{3, 4}) || v.Chunks != 4 || v.Played != chunk.Number(2, 906) {
+			t.Errorf("with clocks %v apart, it played %v before it knew the time, and in all %v", skew, played, v.output)
 		}
 	}
 }
