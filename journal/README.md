@@ -71,6 +71,8 @@ describes the product as it is today.
 
 - [Storing files in shelves](archive-shelves.md)
 - [Five copies, and halves for the night](archive-copies.md)
+- [Decisions that no origin can miss](sure-decisions.md)
+- [Counting hosts that strangers reach](hosts-that-strangers-reach.md)
 - [One rule for every deletion](archive-deletion.md)
 - [Making room for new items, and not waiting for dead keepers](archive-room.md)
 - [Keeping an item on the hosts that acknowledged it](archive-acknowledged.md)

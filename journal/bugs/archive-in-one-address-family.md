@@ -25,4 +25,4 @@ the list then fails as incomplete, since it cannot reach the keepers at their re
 | Records have an address in each family, and each item has three hosts in each | This is the whole fix. It changes the signed records, the test of reach and placement, and needs up to six copies where few keepers have both. |
 
 **Tests.** TestAFileIsFetchedFromAnotherAddressFamilyThanItsHolders, in both directions and with one holder down, TestAKeeperWithBothAddressFamiliesPassesAFileOn,
-TestAFileIsFetchedFromAnotherAddressFamilyThoughARetiredHolderAnswers and TestBridgesAreOfferedForAFamilyThatWasReachedOnceAndMayBeLost. TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin is expected to fail.
+TestAFileIsFetchedFromAnotherAddressFamilyThoughARetiredHolderAnswers and TestBridgesAreOfferedForAFamilyThatWasReachedOnceAndMayBeLost. TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin failed until [links named both families](../hosts-that-strangers-reach.md).

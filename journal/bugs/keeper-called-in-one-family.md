@@ -29,4 +29,4 @@ A computer that has a route for a family in which nothing gets through does not 
 
 **Tests.** TestAKeeperWithOnlyIPv6RetiresAmongKeepersWithBothFamilies, TestAStationWithOnlyIPv6AddsToKeepersWithBothFamilies and TestOneKeepersIPv6AddressLeadsToAllWithoutTheOrigin
 run real processes, and fail without the fix. TestTheOtherAddressIsDialledOnlyForWantOfARoute covers the limits.
-TestCopiesAreCountedFromAnotherAddressFamilyThanTheirHolders and TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin are expected to fail.
+TestCopiesAreCountedFromAnotherAddressFamilyThanTheirHolders is expected to fail.

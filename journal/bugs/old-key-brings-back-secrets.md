@@ -21,7 +21,7 @@ The first of those tests then failed once in five runs: the start's write of `or
 
 **Cost.** Replacing the stream key at one origin now cuts the encoder off at both. The two can no longer have different secrets.
 
-**What stays open.** Until it hears from a keeper or the other origin, a restored origin [cannot know](../what-an-origin-cannot-know.md). TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced shows that.
+**What stays open.** Until it hears from a keeper or the other origin, a restored origin [cannot know](../what-an-origin-cannot-know.md). It now [holds the old secrets back](../sure-decisions.md) meanwhile.
 
 **Tests.** TestARestoredOriginLearnsTheNewSecretsFromTheKeepers, TestABackupFollowsSecretsThatWereReplacedAtTheOther, TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt, TestTwoKeysEndWithTheNewerSecret and TestANewStreamKeyShutsOutThoseWhoShowedTheOld.
 

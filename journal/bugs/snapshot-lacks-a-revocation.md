@@ -25,5 +25,5 @@ TestAnOriginThatDoesNotKnowWhatItForgot relied on an early copy admitting its ol
 ## What cannot be fixed
 
 Suppose that the revocation reached only keepers which came after the snapshot, and that these are off. The disk and every answer are then just as after a plain restart at which nothing was revoked.
-To refuse the one is to refuse every station after every restart. TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut shows it.
+To refuse the one is to refuse every station after every restart. That was wrong, as [a later entry](../sure-decisions.md) shows.
 Two cases could be closed, at the price of stations that wait for good: keepers that the roster has forgotten, after 1 to 30 days, and three that gossiped only among themselves beyond a split.

@@ -1,0 +1,33 @@
+# Counting hosts that strangers reach
+
+**The problem.** A copy counted because the origin could reach it. A stranger with the link could not, in three cases: the keeper had a private address in the origin's building,
+its router let in only addresses that it had written to, or the link named it in the wrong address family.
+
+## Private addresses
+
+The origin took a DNS name for local until a peer came from outside, and forgot that at each start.
+
+| Option | Result |
+| --- | --- |
+| Store that an outsider was seen | Still wrong before the first outsider, which is when keepers are set up |
+| A flag for rehearsals | Only the origin would know it. Keepers judge each other by the link, and would disagree with the origin. |
+| Decide from the link alone | Chosen. A name is public unless it is of a kind that the internet cannot resolve. The code that watched viewers' addresses is gone. |
+
+The cost is that a broadcast on one campus network cannot use the campus's DNS name.
+
+## Routers that filter by address
+
+Every peer that could test a keeper has been written to by it. [A test from a spare port](strangers-and-keepers.md) had shut sound keepers out.
+Now the socket notes each address that it writes to, in a set of 8 kB. A datagram from any other address of the same family and scope proves the keeper open, and its record says so.
+A collision in the set can only hide a proof. For five minutes after a restart nothing is proved, since the router remembers what the last process wrote. An earlier proof at the same address stands.
+
+Proven keepers get the first three copies. Unproven ones still count, because the last of three keepers has usually written to everybody that there is, so no small broadcast could archive.
+The console, `status` and `verify` say for how much that is so. They do not fail for it.
+
+## Address families
+
+Links now name each keeper in both families. That had been rejected because a keeper could then confirm its own list. Comparing the keys of the handshakes would not stop that,
+since a dishonest keeper can show another key at each address. So two addresses confirm each other only if they are in one family.
+
+**Tests.** TestAKeeperInTheBuildingIsNoHostBeforeAnybodyComesFromOutside, TestHoldersThatNoStrangerHasReachedAreCalledUnproven, TestTheFirstThreeHoldersAreProvenIfAnyAreAndNobodyIsShutOut,
+TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin and TestAKeeperInBothFamiliesIsNotItsOwnWitness.
