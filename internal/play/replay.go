@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
 
@@ -130,9 +131,13 @@ func (rp Replay) statesSound(r *http.Request, seg *media.Segment, i int, first b
 	return before != "" && before != own
 }
 
-// follows reports whether no chunk is missing just before entry i.
+// follows reports whether no chunk is missing just before entry i. An origin that goes on in a new epoch keeps its places and its timestamps.
 func (rp Replay) follows(i int) bool {
-	return i > 0 && i < len(rp.Entries) && rp.Entries[i].Seq == rp.Entries[i-1].Seq+1
+	if i <= 0 || i >= len(rp.Entries) {
+		return false
+	}
+	last, next := rp.Entries[i-1].Seq, rp.Entries[i].Seq
+	return next == last+1 || chunk.Follows(last, next) && chunk.SameOrigin(last, next) && !rp.Entries[i].Keyframe
 }
 
 // step returns the time from the entry before i to i, or zero if the stream broke or paused there.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"umbra/internal/stream/chunk"
 )
 
 // replayOf has count keyframe chunks, step apart.
@@ -60,6 +62,16 @@ func TestAReplayOfLongExposuresIsUnbrokenAndAsLongAsTheShow(t *testing.T) {
 	}
 	replay.BreaksFrom = 3 // as if the first release had archived the start
 	if list := replay.fetch("replay.m3u8"); strings.Count(list, "DISCONTINUITY\n") != 2 {
+		t.Errorf("playlist:\n%s", list)
+	}
+}
+
+func TestAReplayKeepsTheSecondsAfterAnOriginMovedAboveARivalBetweenKeyframes(t *testing.T) {
+	replay := replayOf(t, 6, time.Second)
+	for i := range replay.Entries {
+		replay.Entries[i].Seq, replay.Entries[i].Keyframe = chunk.Number(uint32(1+2*min(1, i/2)), uint32(100+i)), i%4 == 0
+	}
+	if list := replay.fetch("replay.m3u8"); strings.Count(list, ".m4s") != 6 {
 		t.Errorf("playlist:\n%s", list)
 	}
 }

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"umbra/internal/app/daemon"
+	originapp "umbra/internal/app/origin"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/media"
+)
+
+// originWithClock runs an origin inside the test's process, where its wall clock can be set ahead by so many nanoseconds.
+func originWithClock(t *testing.T, data, listen string, ahead *atomic.Int64) *node {
+	ready, done := make(chan daemon.Ready, 1), make(chan error, 1)
+	options := daemon.Options{
+		Data: data, Listen: listen, HTTP: anyPort, Log: slog.New(slog.DiscardHandler),
+		Hooks: daemon.Hooks{ClockOffset: func() time.Duration { return time.Duration(ahead.Load()) }},
+		Emit: func(event any) {
+			if r, ok := event.(daemon.Ready); ok {
+				ready <- r
+			}
+		},
+	}
+	go func() {
+		done <- originapp.Run(t.Context(), originapp.Config{Options: options, RTMP: anyPort, SRT: originapp.Off, Upload: 20 * unit.Mbps, Rate: 2 * unit.Mbps})
+	}()
+	select {
+	case err := <-done:
+		t.Fatal(err)
+		return nil
+	case r := <-ready:
+		t.Cleanup(func() { <-done })
+		return &node{process: &process{t: t}, Ready: r, data: data}
+	}
+}
+
+func TestTheArchivesDatesAndTheMarkersFollowAClockThatIsSet(t *testing.T) {
+	t.Parallel()
+	var ahead atomic.Int64
+	ahead.Store(int64(-time.Hour))
+	began := time.Now().Add(-time.Second).UTC().Format(time.RFC3339)
+	origin := originWithClock(t, t.TempDir(), anyPort, &ahead)
+	startKeepers(t, origin, 3)
+	feed(t, origin, 'a')
+	lists := func(span ...string) bool {
+		listed, _ := umbra(t, append([]string{"archive", "ls", origin.Link, "--stream"}, span...)...).Output()
+		return bytes.Contains(listed, []byte("stream/1-"))
+	}
+	eventually(t, "the first chunk to be archived", func() bool { return lists() })
+	origin.control("mark", `{"name":"C2"}`, http.StatusNoContent)
+	ahead.Store(0)
+	eventually(t, "the first chunk to have its true date", func() bool { return lists("--from", began) })
+	eventually(t, "the marker to be beside it", func() bool { return lists("--at", "C2", "--within", "5m") })
+}
+
+func TestSegmentNumbersRiseAcrossARestoreWithTheClockSetBack(t *testing.T) {
+	t.Parallel()
+	port := ownPort(t)
+	origin := startOrigin(t, "--listen", port)
+	played := arrivals(t, startViewer(t, origin.Link))
+	newest := func() (count int, last media.Content) {
+		for _, a := range played() {
+			content, err := media.Parse(a.data)
+			if err == nil {
+				count, last = count+1, content
+			}
+		}
+		return count, last
+	}
+	publish(t, origin.RTMPURL)
+	eventually(t, "some chunks", func() bool {
+		count, _ := newest()
+		return count > 1
+	})
+	origin.kill()
+	count, before := newest()
+	var ahead atomic.Int64
+	ahead.Store(int64(-time.Hour))
+	publish(t, originWithClock(t, folderWithKeyOf(t, origin), port, &ahead).RTMPURL)
+	eventually(t, "the restored origin's counts to be above the old ones", func() bool {
+		now, c := newest()
+		return now > count+3 && c.Sequence > before.Sequence && c.Stretch > before.Stretch && c.Video[0].DTS > before.Video[0].DTS
+	})
+}
