@@ -126,6 +126,7 @@ describes the product as it is today.
 - [Faults of the origin that have no complete fix](what-an-origin-cannot-know.md)
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
+- [Runs form a signed chain](chain-of-runs.md)
 
 ## Bugs
 
