@@ -102,7 +102,7 @@ func (c *crowd) start(ctx context.Context) *child {
 	ctx, ch.stop = context.WithCancel(ctx)
 	if modes[*by] != 0 {
 		from, _ := netip.ParseAddrPort(listen) // zero for any address
-		runStandIn(ctx, from.Addr(), c.link.Key, c.config, ch)
+		go runStandIn(ctx, from.Addr(), c.link.Key, c.config, ch)
 		return ch
 	}
 	runPeer(ctx, listen, peer.Config{Broadcast: c.link.Key, Sink: ch, Viewer: &tree.ViewerConfig{Config: c.config, Leaf: true}})

@@ -50,5 +50,5 @@ func measureFloor(ctx context.Context) {
 		}
 		out.Flush()
 	}
-	reportCost(processorTime(self)-before, time.Since(began))
+	reportCost(processorTime(self)-before, time.Since(began), *children)
 }

@@ -76,9 +76,10 @@ func measureRelay(ctx context.Context) {
 	threads := fmt.Sprintf("/proc/%d/task/*", pid)
 	began, before := time.Now(), processorTime(threads)
 	crowd.watch(ctx)
-	reportCost(processorTime(threads)-before, time.Since(began))
+	fed := *children - crowd.waiting
+	reportCost(processorTime(threads)-before, time.Since(began), fed)
 	_, resident := procs.Usage(pid)
-	fmt.Printf("%d kB for each child\n", (resident-alone)/1000/int64(max(*children, 1)))
+	fmt.Printf("%d kB for each child\n", (resident-alone)/1000/int64(max(fed, 1)))
 	reportChromium()
 	stop()
 	crowd.report()
@@ -99,10 +100,11 @@ func processorTime(pattern string) (sum time.Duration) {
 	return sum
 }
 
-func reportCost(used, over time.Duration) {
+func reportCost(used, over time.Duration, fed int) {
 	cores := used.Seconds() / over.Seconds()
-	if fmt.Printf("%.3f cores", cores); *children > 0 {
-		fmt.Printf(" for %d children, which is %.0f for each core", *children, float64(*children)/cores)
+	fmt.Printf("%.3f cores", cores)
+	if fed > 0 {
+		fmt.Printf(" for %d children, which is %.0f for each core", fed, float64(fed)/cores)
 	}
 	fmt.Println()
 }

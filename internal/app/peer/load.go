@@ -1,27 +1,47 @@
 package peer
 
-import "time"
+import (
+	"time"
+
+	"umbra/internal/net/lane"
+)
 
 const (
 	// loadEvery is how often the node is told how busy it has been.
 	loadEvery = 250 * time.Millisecond
-	// longestTurn is the most that one turn counts for. The process was frozen in any that took longer.
-	longestTurn = 250 * time.Millisecond
+	// A span of over frozenAfter is left out, because the process was frozen or idle in it.
+	frozenAfter = 2 * time.Second
 )
 
-// load adds up the time that the turns take. They run one at a time, so further cores do not add to the time that there is for them.
+// load adds up the time that a peer cannot do without. That is the time that it spends on sending, and all the time in which
+// it is behind with its reading. Other turns do not count, because they merge into fewer as the peer gets busier.
 type load struct {
-	since, turnBegan time.Time
+	since, countedTo time.Time
 	busy             time.Duration
 }
 
-// turnEnded counts a turn. Once in loadEvery it returns the sum and the span that it covers, and otherwise a span of zero.
-func (l *load) turnEnded(now time.Time) (busy, span time.Duration) {
-	l.busy += min(now.Sub(l.turnBegan), longestTurn)
-	if now.Sub(l.since) < loadEvery {
+// read takes a datagram that has waited in the socket until now.
+func (l *load) read(now time.Time, waited time.Duration) {
+	if waited > lane.StrainQueue {
+		l.count(now.Add(-min(waited, loadEvery)), now)
+	}
+}
+
+// count adds the part of a span that has not been counted yet.
+func (l *load) count(from, to time.Time) {
+	l.busy += max(0, min(to.Sub(from), to.Sub(l.countedTo)))
+	l.countedTo = to
+}
+
+// take returns the sum and the span that it covers once in loadEvery, and otherwise a span of zero.
+func (l *load) take(now time.Time) (busy, span time.Duration) {
+	busy, span = l.busy, now.Sub(l.since)
+	if span < loadEvery {
 		return 0, 0
 	}
-	busy, span = l.busy, now.Sub(l.since)
 	l.busy, l.since = 0, now
-	return busy, span
+	if span > frozenAfter {
+		return 0, 0
+	}
+	return min(busy, span), span
 }

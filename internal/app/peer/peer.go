@@ -257,6 +257,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 		if d.Arrived != 0 {
 			waited = max(time.Duration(t.UnixNano()-d.Arrived), 0)
 		}
+		p.load.read(t, waited)
 		p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
 		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
 			packet.Waited = waited
@@ -271,7 +272,6 @@ func (p *Peer) receive(batch []socket.Datagram) {
 
 // read returns the node's time. If the computer has slept, it tells the node.
 func (p *Peer) read(t time.Time) unit.Instant {
-	p.load.turnBegan = t
 	now, slept := p.clock.Read(t)
 	if slept {
 		p.now, p.armed = now, 0
@@ -288,15 +288,13 @@ func (p *Peer) advance() {
 	if bytes := p.socket.TakeQUICSent() + p.carriers.TakeOverhead(); bytes > 0 {
 		p.node.Charge(p.now, bytes)
 	}
+	began, sent := time.Now(), p.endpoint.Counters.Sent
 	next := p.node.Advance(p.now)
 	if p.filter != nil {
 		next = min(next, p.filter.Advance(p.now))
 	}
 	p.carriers.Flush()
-	busy, span := p.load.turnEnded(time.Now())
-	if span != 0 {
-		p.node.Worked(busy, span)
-	}
+	p.countWork(began, p.endpoint.Counters.Sent != sent)
 
 	// The alarm is also moved to a later time, because a needless wake-up costs more than that call.
 	if next != p.armed {
@@ -317,5 +315,17 @@ func (p *Peer) advance() {
 	if p.quitting && p.node.Done() {
 		p.quitting = false
 		close(p.handedOver)
+	}
+}
+
+// countWork adds the node's Advance to the load if it has sent anything, and tells the node of the load when that is due.
+func (p *Peer) countWork(began time.Time, sent bool) {
+	now := time.Now()
+	if sent {
+		p.load.count(began, now)
+	}
+	busy, span := p.load.take(now)
+	if span != 0 {
+		p.node.Worked(busy, span)
 	}
 }

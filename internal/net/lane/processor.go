@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A peer takes more children until it would be busy for fullAt of its time. The rest is for keyframes, repairs and catching up.
-	fullAt = 0.55
+	// A peer takes more children until it would be busy for fullAt of its time. The rest is for their reports, for joiners and for catching up.
+	fullAt = 0.5
 	// It lets children go only when it is busy for more than overloadedAt.
 	overloadedAt = 0.8
 	// Below tellingAt, the peer's fixed costs hide what a child costs.
@@ -20,7 +20,7 @@ const (
 
 // Work is what a peer has done in a span of time.
 type Work struct {
-	// Busy is the part of Span that it spent on its packets.
+	// Busy is the part of Span that it spent on sending, or behind with its reading.
 	Busy, Span time.Duration
 	// Booked is the upload that its children are counted for.
 	Booked unit.Rate

@@ -34,8 +34,8 @@ func TestTheProcessorBoundsTheCapacity(t *testing.T) {
 		least, most int
 		sendsAway   bool
 	}{
-		{"a core that could just feed 1,000", 0.01, 1.0 / 1000, 500, 750, false},
-		{"children that cost a fifth more", 0.01, 1.2 / 1000, 500, 750, false},
+		{"a core that could just feed 1,000", 0.01, 1.0 / 1000, 450, 700, false},
+		{"children that cost a fifth more", 0.01, 1.2 / 1000, 450, 700, false},
 		{"a core that is three times as slow", 0.01, 3.0 / 1000, 150, 300, true},
 		{"other work that takes all the time", 1, 1.0 / 1000, 64, 64, true},
 		{"a fast core", 0.01, 1.0 / 20_000, 2000, 2000, false},
