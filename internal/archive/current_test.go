@@ -188,10 +188,21 @@ func TestASnapshotFromBeforeTheKeepersGivesNoListToSyncWith(t *testing.T) {
 	old := s.stopAndCopyOrigin()
 	must(t, os.RemoveAll(filepath.Join(old, archive.Folder, "seal"))) // so nothing shows that it is a copy
 	s.origin.start()
-	s.island(func() {
-		s.origin.stop()
-		s.origin.cfg.Dir = old
-	})
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.addFrame(1000)
+	for _, h := range slices.Concat([]*host{s.origin}, s.keepers) {
+		h.stop()
+	}
+	time.Sleep(10 * tick) // so that the new keepers have not been up ever since the snapshot
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.awaitKeepers(3)
+	s.add(map[string][]byte{"later": noise(10)})
 	for _, page := range []http.Handler{s.origin.origin.Handler(), s.keepers[3].peer.Handler()} {
 		s.await("what is listed can be copied", func() bool { return s.request(page, frameFolder).Code == http.StatusOK })
 		if reply := s.syncList(page); reply.Code != http.StatusServiceUnavailable {
