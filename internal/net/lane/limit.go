@@ -73,6 +73,7 @@ func (u *Uplink) Allows(now unit.Instant, kind Traffic, bytes int) bool {
 
 // Spend counts bytes that have been sent against the user's limit.
 func (u *Uplink) Spend(now unit.Instant, kind Traffic, bytes int) {
+	u.processor.sentBytes += bytes
 	if u.Limit == 0 {
 		return
 	}

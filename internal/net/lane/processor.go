@@ -31,6 +31,8 @@ type Work struct {
 // processor estimates how much upload a peer has the time to send.
 type processor struct {
 	busy, booked float64   // averages of Work's
+	sent         float64   // average bits a second
+	sentBytes    int       // since the last Work
 	most         unit.Rate // zero while no limit shows
 }
 
@@ -40,12 +42,18 @@ func (u *Uplink) Worked(w Work) {
 	fresh := 1 - math.Exp(-w.Span.Seconds()/loadMemory.Seconds())
 	p.busy += fresh * (w.Busy.Seconds()/w.Span.Seconds() - p.busy)
 	p.booked += fresh * (float64(w.Booked) - p.booked)
+	p.sent += fresh * (float64(unit.RateOf(p.sentBytes, w.Span)) - p.sent)
+	p.sentBytes = 0
 	if p.busy < tellingAt {
 		p.most = 0
 		return
 	}
+	fed := p.booked
+	if u.Starved && p.busy > overloadedAt { // the children get less than they are booked for
+		fed = min(fed, p.sent)
+	}
 	// Between the two levels the peer keeps the children that it has, and takes no more.
-	flatOut, kept := unit.Rate(p.booked/p.busy), p.capped(w.Booked)
+	flatOut, kept := unit.Rate(fed/p.busy), p.capped(w.Booked)
 	p.most = max(min(kept, flatOut.Times(overloadedAt)), flatOut.Times(fullAt), w.Least)
 }
 

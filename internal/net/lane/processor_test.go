@@ -47,3 +47,16 @@ func TestTheProcessorBoundsTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedPeerPlansWithLessThanItSends(t *testing.T) {
+	const booked, sent, span = 1000 * unit.Mbps, 400 * unit.Mbps, 250 * ms
+	u := Uplink{Starved: true}
+	u.Declare(10 * booked)
+	for range 6 * time.Second / span {
+		u.Spend(start, Bulk, sent.Bytes(span))
+		u.Worked(Work{Busy: span, Span: span, Booked: booked})
+	}
+	if u.Capacity() >= sent || u.Capacity() < sent*3/4 {
+		t.Errorf("it sends %v, and plans with %v", sent, u.Capacity())
+	}
+}
