@@ -14,6 +14,7 @@ describes the product as it is today.
 
 ## Encoders, players and pages
 
+- [Making the small picture](small-picture-source.md)
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)
 - [An encoder that is late, and one whose clock drifts](source-backlog.md)
@@ -51,6 +52,7 @@ describes the product as it is today.
 
 ## The tree
 
+- [The small picture's tree](small-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
@@ -109,7 +111,6 @@ describes the product as it is today.
 - [Tests that fail by chance](steady-tests.md)
 - [Switching each rule of the tree off](switching-rules-off.md)
 - [Sleep, other systems and Firefox](other-systems.md)
-- [Making the small picture](small-picture-source.md)
 
 ## Decisions behind the fixes
 
