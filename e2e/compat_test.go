@@ -72,7 +72,11 @@ func (r release) start(name, role string, args ...string) *node {
 	n := startNode(r.t, cmd)
 	want := r.identity(name)
 	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one at first
-	if got := (identity{n.Link, n.status().Peer, n.Token}); got != want {
+	got := identity{n.Link, n.status().Peer, n.Token}
+	if role == "origin" && n.takesToken(want.Token) { // on a copy of its folder it prints another
+		got.Token = want.Token
+	}
+	if got != want {
 		r.t.Errorf("%s was %+v, and is now %+v", name, want, got)
 	}
 	return n

@@ -24,8 +24,8 @@ func fromAfar(t *testing.T, address string) string {
 }
 
 func takesToken(t *testing.T, console, token string) bool {
-	code, _ := post(t, console+"/control/announce", token, strings.NewReader(`{"text":""}`))
-	return code != http.StatusUnauthorized
+	code, _ := post(t, console+"/control/announce", token, strings.NewReader("no JSON, so it changes nothing"))
+	return code == http.StatusBadRequest
 }
 
 func (n *node) takesToken(token string) bool { return takesToken(n.t, n.HTTP, token) }

@@ -33,7 +33,7 @@ func (p *picked) printCopies(deep bool) error {
 	census := client.CopyCount{}
 	best := p.Fetcher.BestOfRepeats(p.cmd.Context(), p.items, archive.Quorum, func(items []catalogue.Item) (hosts []int) {
 		counted, failure := p.Fetcher.Count(p.cmd.Context(), items, deep)
-		maps.Copy(census, counted)
+		maps.Copy(census, counted.Without(p.Network.OnlyInside))
 		for _, it := range items {
 			copies, _ := census.Copies(it)
 			hosts = append(hosts, copies)

@@ -71,7 +71,7 @@ type Origin struct {
 	opened  *registrar.Registrar // before it runs
 }
 
-// NewOrigin does no I/O.
+// NewOrigin lists one folder, and does no other I/O.
 func NewOrigin(cfg Config) *Origin {
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	folder := drive.Follow(string(folderIn(cfg.Dir)))
@@ -86,6 +86,7 @@ func NewOrigin(cfg Config) *Origin {
 	}
 	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
+	o.feed.NoteStations(folderIn(cfg.Dir))
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil

@@ -19,7 +19,7 @@ func TestKeepersRetireOnlyOnceOthersHaveTheOperatorsDecisions(t *testing.T) {
 		h.stop()
 	}
 	s.authority()
-	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+	wantUnsure(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"), "snapshot")
 	s.origin.stop()
 	for _, h := range leaving {
 		h.peer.Retire()

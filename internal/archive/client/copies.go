@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -117,6 +118,15 @@ func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.
 		}
 	}
 	return hosts, holders
+}
+
+// Without leaves out the holders at some addresses.
+func (c CopyCount) Without(excluded func(netip.AddrPort) bool) CopyCount {
+	rest := CopyCount{}
+	for id, holders := range c {
+		rest[id] = placement.Only(holders, func(k *placement.Keeper) bool { return !excluded(k.Addr) })
+	}
+	return rest
 }
 
 // Proven reports whether each of the item's shelves is on three hosts that strangers are known to reach unaided.

@@ -24,6 +24,8 @@ const (
 
 // Feed carries chunks from the live stream to the registrar. It exists before the disk has been read.
 type Feed struct {
+	stations *[]string // as NoteStations found them
+
 	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
 	DecisionsKnownUntil func() unit.Instant
 

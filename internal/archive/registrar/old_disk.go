@@ -81,6 +81,9 @@ func (r *Registrar) describeDisk() (d uncheckedDisk) {
 	}
 	if !r.lostDisk { // otherwise the earlier stations have been forgotten already
 		d.Stations, _ = r.FS.ReadDir(stationsFolder) // if this fails, so does the look for each station
+		if atStart := r.stream.feed.stations; atStart != nil {
+			d.Stations = *atStart
+		}
 	}
 	return d
 }

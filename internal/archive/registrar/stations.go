@@ -35,6 +35,15 @@ func RecordStation(origin disk.FS, station identity.Key, telescope string) error
 	return disk.WriteFile(origin, stationFile(station), nil)
 }
 
+// NoteStations lists the stations that the disk has before the origin says that it is ready. One that the operator
+// authorises after that is then not taken for an earlier one, however long Open takes. It must come before Open.
+func (f *Feed) NoteStations(origin disk.FS) {
+	files, err := origin.ReadDir(stationsFolder)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		f.stations = &files
+	}
+}
+
 // forgetStations has some stations on a disk treated like those that were authorised elsewhere. It keeps their names.
 func forgetStations(origin disk.FS, which func(file string) bool) error {
 	files, err := origin.ReadDir(stationsFolder)

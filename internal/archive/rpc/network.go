@@ -141,12 +141,17 @@ func (n *Network) Allowed(addr netip.AddrPort) bool {
 // Counts reports whether a copy at this address counts: fetchers may go there,
 // and it would not go down with the origin.
 func (n *Network) Counts(addr netip.AddrPort) bool {
-	if n.OfOrigin && wire.ScopeOf(addr.Addr()) == wire.Private && n.IsPublic() {
+	if n.OfOrigin && n.OnlyInside(addr) {
 		return false
 	}
 	return n.Allowed(addr) && !slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool {
 		return placement.SameNetwork(origin.Addr(), addr.Addr())
 	})
+}
+
+// OnlyInside reports whether an address is private though the link may be used from the internet.
+func (n *Network) OnlyInside(addr netip.AddrPort) bool {
+	return wire.ScopeOf(addr.Addr()) == wire.Private && n.IsPublic()
 }
 
 // IsPublic reports whether the link may be used from the internet, although it may lead to a private address too.
