@@ -268,7 +268,7 @@ func TestAPageThatWasWrittenWithNoOriginOpensTheReplay(t *testing.T) {
 	p := openBrowser(t)
 	p.visit(serve(t, files))
 	eventually(t, "the replay, with no link to a live page", func() bool {
-		return eval[bool](p, `(link => link.textContent === "Live" && !link.checkVisibility())(document.getElementById("other-view"))`)
+		return eval[bool](p, `(link => link.textContent === "Return to live" && !link.checkVisibility())(document.getElementById("other-view"))`)
 	})
 }
 
