@@ -7,6 +7,8 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,8 @@ const (
 	queuedPackets = 16 << 10
 )
 
+var errNoGoodbye = &net.OpError{Op: "read", Net: "srt", Err: errors.New("the caller fell silent")}
+
 // drainer is the Logger of a listener. It logs nothing.
 type drainer struct {
 	srt.Logger
@@ -33,6 +37,9 @@ type drainer struct {
 func (d *drainer) Print(topic string, socket uint32, _ int, _ func() string) {
 	if topic != hangUpTopic {
 		return
+	}
+	if call, ok := d.calls.Load(socket); ok {
+		call.(*srtCall).hungUp.Store(true)
 	}
 	for deadline := time.Now().Add(d.limit); time.Now().Before(deadline); time.Sleep(drainPoll) {
 		if call, ok := d.calls.Load(socket); !ok || call.(*srtCall).drained() {
@@ -60,8 +67,10 @@ type srtCall struct {
 	err   error // why queue was closed
 	rest  bytes.Buffer
 	taken atomic.Uint64
-	begun bool
-	next  uint32 // the sequence number that follows the last packet's
+	// hungUp says that the caller said goodbye. The library gives io.EOF also for one that has only fallen silent.
+	hungUp atomic.Bool
+	begun  bool
+	next   uint32 // the sequence number that follows the last packet's
 }
 
 func (c *srtCall) take(stop <-chan struct{}) {
@@ -84,7 +93,9 @@ func (c *srtCall) take(stop <-chan struct{}) {
 func (c *srtCall) Read(p []byte) (int, error) {
 	for c.rest.Len() == 0 {
 		p, ok := <-c.queue
-		if !ok {
+		if !ok && c.err == io.EOF && !c.hungUp.Load() {
+			return 0, errNoGoodbye
+		} else if !ok {
 			return 0, c.err
 		}
 		number := p.Header().PacketSequenceNumber

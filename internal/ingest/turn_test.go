@@ -141,7 +141,7 @@ func TestTwoFilesThatAreSentAtOnceByRTMPAreBothWhole(t *testing.T) {
 
 // The line between them holds nothing, and is cut as soon as the encoder has finished.
 func TestNothingOfAFileWaitsOnTheEncodersSide(t *testing.T) {
-	want := encodeProgramme(t, good+"-ac 1 -t 20")
+	want := encodeProgramme(t, good+"-ac 1 -t 75") // longer than the queue that an encoder may bring
 	sent := packRTMP(seeded(1), want)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
@@ -156,4 +156,20 @@ func TestNothingOfAFileWaitsOnTheEncodersSide(t *testing.T) {
 			t.Errorf("%d of %d pictures went on", len(got.video), len(want.video))
 		}
 	})
+}
+
+func TestAnSRTLineThatGoesDeadIsALossOfUnknownLength(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	encoder := mediatest.Command(t, "-re "+good+"-f mpegts "+r.SRTURL(r.listenSRT()))
+	if err := encoder.Start(); err != nil {
+		t.Fatal(err)
+	}
+	r.until("a chunk", func() bool { return len(r.made()) > 0 })
+	encoder.Process.Kill()
+	encoder.Wait()
+	r.untilLeft(1)
+	if r.Unmeasured() != 1 {
+		t.Errorf("%d losses of unknown length", r.Unmeasured())
+	}
 }
