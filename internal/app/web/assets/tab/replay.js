@@ -26,8 +26,7 @@ const SAME_TIME_S = 0.01;
 const LEFT_OUT = { code: "left-out", severity: "degraded" };
 /** @type {Warning} */
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
-/** @type {Warning} */
-const AT_THE_END = { code: "replay-end", severity: "notice", text: "This is all that has been archived. If more comes, the replay goes on." };
+const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
 
 export class Replay extends Screen {
   #node;
@@ -133,7 +132,6 @@ export class Replay extends Screen {
     }
     [this.#show, this.#better] = [show, undefined];
     this.#source?.lengthen(show.lengthS);
-    write({ "as-of": withUtcTimes(show.coverage) });
     this.#warn();
   }
 
@@ -227,7 +225,8 @@ export class Replay extends Screen {
   #warn() {
     const skipped = this.#skipped.size + (this.#show?.unavailable || 0);
     const text = `The replay skips ${plural(skipped, "second")}, because no computer that keeps that part answers now.`;
-    const ending = this.#show?.mayBeShort ? [MAY_BE_SHORT] : this.#awaitsMore ? [AT_THE_END] : [];
-    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...ending]);
+    const { coverage = "", mayBeShort = false } = this.#show ?? {};
+    write({ "as-of": `${this.#awaitsMore && !mayBeShort ? AT_THE_END : ""} ${withUtcTimes(coverage)}`.trim() });
+    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...mayBeShort ? [MAY_BE_SHORT] : []]);
   }
 }
