@@ -39,8 +39,9 @@ type event struct {
 // Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
 // use, and State, Gap and Chunk never wait for a client.
 type Hub struct {
-	streams          chan struct{} // one token for each response that maxStreams counts
-	cache, pageCache segmentCache
+	streams chan struct{} // one token for each response that maxStreams counts
+	// Each kind of client can have a different amount in hand, and so gets different chunks: HLS players, those of /live.ts, and the page.
+	cache, tsCache, pageCache segmentCache
 
 	mu      sync.Mutex
 	events  []event
@@ -87,7 +88,8 @@ type Status struct {
 func New() *Hub {
 	start := position{state: playout.Joining}
 	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: start, newest: start}
-	h.cache.hub, h.pageCache.hub, h.pageCache.forPage = h, h, true
+	h.cache.hub, h.tsCache.hub, h.pageCache.hub = h, h, h
+	h.cache.mostInPlayer, h.tsCache.mostInPlayer = mostInHLSPlayer, mostInTSPlayer
 	return h
 }
 

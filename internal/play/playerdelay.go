@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// mostInPlayer is how long a picture may wait in a player. The rest of MaxLag is for its way here, and for the player's own buffer.
-	mostInPlayer = playout.MaxLag - 3*time.Second
+	// mostInTSPlayer is how long a picture may wait in a player of /live.ts. The rest of MaxLag is for its way here, and for the player's own buffer.
+	mostInTSPlayer = playout.MaxLag - 3*time.Second
+	// mostInHLSPlayer is the same for HLS, on which VLC fills a buffer of 4 s again after a stall.
+	mostInHLSPlayer = playout.MaxLag - 5*time.Second
 	// settledAfter chunks in a row that came at the stream's own pace show that a burst is over, and that its delay will stay.
 	settledAfter = 2
 )
@@ -27,7 +29,7 @@ type playerDelay struct {
 // note takes each chunk, whether players get it or not.
 func (p *playerDelay) note(c media.Content, came time.Time) {
 	switch {
-	case c.Break: // nothing more of the last picture's time will come
+	case c.Break && p.length > mostInHLSPlayer: // a cut has ended a long exposure
 		p.settled = settledAfter
 	case came.Sub(p.came) >= p.length*3/4:
 		p.settled++
@@ -39,7 +41,7 @@ func (p *playerDelay) note(c media.Content, came time.Time) {
 
 // admits reports whether the player would show the segment of the last chunk in time. It admits all of a burst, since an encoder
 // that repeats a long exposure sends all of it at once, and the player then has nothing else to show.
-func (p *playerDelay) admits(seg *media.Segment) bool {
+func (p *playerDelay) admits(seg *media.Segment, mostInPlayer time.Duration) bool {
 	ifShownAtOnce := p.came.Add(-seg.Video[0].DTS.Duration())
 	if p.zero.Before(ifShownAtOnce) {
 		p.zero = ifShownAtOnce

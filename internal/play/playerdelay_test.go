@@ -22,6 +22,10 @@ func onTime(made int, data []byte) arrival {
 // watch stands in for mpv and VLC, which play all that they are given in real time. It returns how far from live
 // the last chunk is shown, and how many are left out. It checks that the page gets them all.
 func watch(t *testing.T, chunks []arrival) (lag time.Duration, leftOut int) {
+	return watchFrom(t, chunks, func(h *Hub) *segmentCache { return &h.tsCache })
+}
+
+func watchFrom(t *testing.T, chunks []arrival, cache func(*Hub) *segmentCache) (lag time.Duration, leftOut int) {
 	synctest.Test(t, func(t *testing.T) {
 		h, began := New(), time.Now()
 		h.State(playout.Live)
@@ -33,7 +37,7 @@ func watch(t *testing.T, chunks []arrival) (lag time.Duration, leftOut int) {
 			if forPage := h.pageCache.view().segments; forPage[len(forPage)-1].number != uint64(1+i) {
 				t.Fatalf("the page lacks chunk %d", 1+i)
 			}
-			seg := h.cache.view().after(last)
+			seg := cache(h).view().after(last)
 			if seg == nil {
 				lag, leftOut = time.Hour, leftOut+1
 				continue
@@ -60,6 +64,11 @@ func TestAPlayerIsBackAtLiveAfterAStall(t *testing.T) {
 		}
 		if lag, leftOut := watch(t, chunks); lag > playout.MaxLag-2*time.Second || leftOut != want {
 			t.Errorf("after a stall of %d s it is %v from live, and %d chunks were left out", stall, lag, leftOut)
+		}
+		const vlcBuffer = 4 * time.Second
+		lag, leftOut := watchFrom(t, chunks, func(h *Hub) *segmentCache { return &h.cache })
+		if lag+vlcBuffer > playout.MaxLag || leftOut != max(0, int(stall)-3) {
+			t.Errorf("after a stall of %d s, VLC on HLS is %v from live, and %d chunks were left out", stall, lag+vlcBuffer, leftOut)
 		}
 	}
 }

@@ -29,8 +29,8 @@ type segment struct {
 // them looks.
 type segmentCache struct {
 	hub *Hub
-	// forPage says that it serves the viewer's own page, which keeps its distance from live by itself.
-	forPage bool
+	// mostInPlayer is zero for the viewer's own page, which keeps its distance from live by itself.
+	mostInPlayer time.Duration
 
 	mu       sync.Mutex
 	current  view
@@ -110,7 +110,7 @@ func (r *segmentCache) splice(seq uint64, c media.Content, came time.Time) *medi
 	splicer := r.splicer
 	seg := splicer.Add(seq, c)
 	r.delay.note(c, came)
-	if seg == nil || !r.forPage && !r.delay.admits(seg) {
+	if seg == nil || r.mostInPlayer > 0 && !r.delay.admits(seg, r.mostInPlayer) {
 		return nil
 	}
 	r.splicer = splicer

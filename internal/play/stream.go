@@ -90,7 +90,7 @@ func (h *Hub) serveTS(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for last := (*segment)(nil); err == nil; {
-		view := h.cache.view()
+		view := h.tsCache.view()
 		if seg := view.after(last); seg != nil {
 			last, err = seg, out.send(func() error { return ts.Write(seg.Segment, nil) })
 		} else if view.ended() {
