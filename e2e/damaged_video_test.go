@@ -64,7 +64,17 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 	viewer := startViewer(t, origin.Link)
 	// hls.js may reset the video before its error event is delivered.
 	live := openPrepared(t, viewer.HTTP, watchVideo+`; addEventListener("error", (e) => e.stopImmediatePropagation(), true)`)
-	go source.Write(stream)
+	go func() { // in real time, or it would not be live
+		tenth := time.NewTicker(time.Second / 10)
+		defer tenth.Stop()
+		for part := range slices.Chunk(stream, len(stream)/900) {
+			_, err := source.Write(part)
+			if err != nil {
+				return
+			}
+			<-tenth.C
+		}
+	}()
 
 	waitArchived(t, origin, 24)
 	eventually(t, "the live page to play", func() bool {
