@@ -104,6 +104,11 @@ export class Picture extends Screen {
     return listed?.programDateTime ? listed.programDateTime + (currentTime - listed.start) * 1000 : NaN;
   }
 
+  /** The date of the playlist's last segment; NaN if unknown. */
+  get lastListedMs() {
+    return this.#hls?.latestLevelDetails?.fragments.at(-1)?.programDateTime ?? NaN;
+  }
+
   get playheadMs() {
     if (this.#hls) {
       // hls.js dates a segment's earliest track. With long exposures that is the sound, which belongs to the picture before.

@@ -1,6 +1,7 @@
 // Plays the show so far from the keepers, without the parts that none of them can give.
 
 import { messageOf, request } from "./api.js";
+import { bufferedEnd } from "./distance.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
 import { stepOverHoles } from "./holes.js";
@@ -124,6 +125,7 @@ async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
   [running, sought, startedMs] = [false, false, reachedMs || firstMs];
   watchedFromMs = startedMs;
+  given.clear();
   await waitForUmbra();
   cover("Asking the keepers…", false);
   const url = playlistAddress();
@@ -174,6 +176,13 @@ function passedOver(listed, endMs) {
   return given.size ? listed.filter((_, i) => lacks(i) && (lacks(i - 1) || lacks(i + 1))) : [];
 }
 
+/** hls.js does not always end a video that has a hole. That one waits just before the end of its last segment. */
+function isAtEnd() {
+  const waits = !video.paused && !video.seeking && video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA;
+  const hasNoMore = given.has(picture.lastListedMs) && bufferedEnd(video) - video.currentTime < WIDEST_HOLE_S;
+  return running && (video.ended || waits && hasNoMore);
+}
+
 /**
  * The video's end proves nothing, so this compares it with a new playlist. The show may have gone on
  * meanwhile, or the video may have stopped short. It plays the rest, or says that there is none.
@@ -181,12 +190,12 @@ function passedOver(listed, endMs) {
 async function followTheEnd() {
   let [triedMs, waitMs] = [NaN, RETRY_MS];
   for (;;) {
-    while (!running || !video.ended) {
+    while (!isAtEnd()) {
       waitMs = RETRY_MS;
       await pause(REFRESH_MS);
     }
     const listed = segmentsOf(await request(playlistAddress(), FOR_THE_LIST).catch(() => ""));
-    if (!running || !video.ended) continue;
+    if (!isAtEnd()) continue;
     const endMs = Math.max(reachedMs || 0, picture.playheadMs || 0);
     const rest = listed.slice(listed.findLastIndex(({ dateMs }) => dateMs <= endMs + SAME_PLACE_MS) + 1);
     if (endMs && rest.length && rest[0].dateMs !== triedMs) {
@@ -251,7 +260,7 @@ function recover() {
 setInterval(() => {
   const time = picture.sourceTimeMs;
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
-  if (!video.ended) write({ "replay-end": "" });
+  if (!isAtEnd()) write({ "replay-end": "" });
   if (!running) return;
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
   if (!video.seeking && time > reachedMs + SETTLED_MS) sought = false;
