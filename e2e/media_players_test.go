@@ -114,6 +114,11 @@ func TestPlayersPlayThroughFaults(t *testing.T) {
 				return s.Player.Gaps > 0
 			})
 		},
+		"a stall": func(_ *testing.T, _, viewer *node, _ *process) { // too short for a gap
+			viewer.signal(syscall.SIGSTOP)
+			time.Sleep(5800 * time.Millisecond)
+			viewer.signal(syscall.SIGCONT)
+		},
 		"an encoder restart": func(t *testing.T, origin, viewer *node, encoder *process) {
 			encoder.kill()
 			viewer.waitState("source-idle")

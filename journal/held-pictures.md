@@ -31,6 +31,15 @@ The viewer models a player that shows all it gets in real time. While that playe
 | 10 s | 5 | 6 s | 11 s |
 | 15 s | 10 | 6 s | 16 s |
 
+One limit for all was a wrong guess. VLC on HLS fills its own buffer again after a stall, so HLS players may hold only 2.5 s.
+These are seconds from live after a stall of 5.8 s, in one run each with real players, on a busy machine.
+
+| Limit for HLS | mpv, `/live.ts` | VLC, `/live.ts` | mpv, HLS | VLC, HLS |
+| --- | --- | --- | --- | --- |
+| None for either | 7.0 | 6.4 | 6.9 | 10.7 |
+| 5 s | 6.1 | 5.5 | 6.0 | 9.0 |
+| 3 s, which leaves no slack if the stall falls worst | 5.9 | 5.3 | 3.8 | 6.7 |
+
 Three cases needed care.
 
 - ffmpeg's `fps` filter sends a whole exposure at once, which a player rightly has in hand. So the delay must outlast two chunks that come at the stream's own pace.

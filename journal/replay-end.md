@@ -15,4 +15,7 @@ A playlist of type EVENT would let hls.js follow the show by itself. It was not 
 **Wrong turn.** The first version told the video of its end as soon as the list was used up, and appended to it later. If Chromium's decoder had seen that end,
 it leapt over everything that came after: two stretches of 4 s in 27 s. The page now tells it only 1 s before, and seeks if more comes after that.
 
+The Archive page at first waited for the video's `ended`, and stood still in 5 of 6 runs in which the encoder was restarted again and again. The first guess, a start at the very end of a segment, was wrong.
+hls.js had loaded everything, and had not ended the video, which had a small hole. Waiting at the last listed segment now counts as the end too, and 38 restarts then passed.
+
 The cause of the early ends has not been traced. The test makes one by cutting the video's buffer short.

@@ -11,7 +11,7 @@ const (
 	// mostInTSPlayer is how long a picture may wait in a player of /live.ts. The rest of MaxLag is for its way here, and for the player's own buffer.
 	mostInTSPlayer = playout.MaxLag - 3*time.Second
 	// mostInHLSPlayer is the same for HLS, on which VLC fills a buffer of 4 s again after a stall.
-	mostInHLSPlayer = playout.MaxLag - 5*time.Second
+	mostInHLSPlayer = playout.MaxLag - 5500*time.Millisecond
 	// settledAfter chunks in a row that came at the stream's own pace show that a burst is over, and that its delay will stay.
 	settledAfter = 2
 )

@@ -67,7 +67,7 @@ func TestAPlayerIsBackAtLiveAfterAStall(t *testing.T) {
 		}
 		const vlcBuffer = 4 * time.Second
 		lag, leftOut := watchFrom(t, chunks, func(h *Hub) *segmentCache { return &h.cache })
-		if lag+vlcBuffer > playout.MaxLag || leftOut != max(0, int(stall)-3) {
+		if lag+vlcBuffer > playout.MaxLag || leftOut != max(0, int(stall)-2) {
 			t.Errorf("after a stall of %d s, VLC on HLS is %v from live, and %d chunks were left out", stall, lag+vlcBuffer, leftOut)
 		}
 	}
