@@ -28,7 +28,7 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	origin.control("announce", fmt.Sprintf(`{"text":%q,"seconds":600}`, warning), http.StatusNoContent)
 	origin.control("mark", `{"name":"Second contact"}`, http.StatusNoContent)
 	address := serveSite(t, origin.Link).HTTP
-	pages := map[string]*page{"en": openPage(t, address)}
+	pages := map[string]*page{"en": openPage(t, address), "ar": openPage(t, address+"/?lang=ar")}
 	check := func(state string, reached func(*page)) {
 		for language, p := range pages {
 			p.asDesktop()
@@ -57,6 +57,15 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	check("live", shows("#state[data-tone=good]"))
 	encoder.kill()
 	check("offline", shows("#curtain.note"))
+	if direction := eval[string](pages["ar"], "getComputedStyle(document.body).direction"); direction != "rtl" {
+		t.Errorf("Arabic runs %s", direction)
+	}
+
+	p := pages["en"]
+	p.visit(address + "/?replay&lang=fr")
+	p.waitText("other-view", "Revenir au direct")
+	p.waitText("title", "Totality from Luxor")
+	p.waitText("chapters", "Second contact")
 }
 
 func TestAPageInTheQueuePlaysFromAGatewayThatRedirects(t *testing.T) {

@@ -5,9 +5,11 @@
 
 import { SPOKEN, translateWith, write } from "./dom.js";
 
-/** @type {Record<string, (() => Promise<{credit: string, sentences: Record<string, string>}>) | undefined>} */
+/** @type {Record<string, (() => Promise<{credit: string, direction?: string, sentences: Record<string, string>}>) | undefined>} */
 const LANGUAGES = {
+  ar: () => import("./language-ar.js"),
   es: () => import("./language-es.js"),
+  fr: () => import("./language-fr.js"),
 };
 
 /** The language that an address of this tab has asked for, so that it holds on the next page too. */
@@ -35,13 +37,16 @@ const patterns = [...sentences].filter(([english]) => english.match(PART))
     own,
   }));
 
+/** In text that runs from right to left, a part such as "2 Mbps" must keep its own direction. @param {string} part */
+const setApart = (part) => (language?.direction === "rtl" ? `\u2068${part}\u2069` : part);
+
 /** @param {string} sentence @returns {string} */
 function translateSentence(sentence) {
   const known = sentences.get(sentence);
   if (known) return known;
   for (const { english, own } of patterns) {
     const parts = english.exec(sentence)?.slice(1);
-    if (parts) return own.replace(PART, (part) => (part === "{}" ? translateSentence : String)(parts.shift() ?? ""));
+    if (parts) return own.replace(PART, (part) => setApart((part === "{}" ? translateSentence : String)(parts.shift() ?? "")));
   }
   return sentence.endsWith(".") ? `${translateSentence(sentence.slice(0, -1))}.` : sentence;
 }
@@ -51,6 +56,7 @@ export const translate = (text) => (language ? text.replace(/\S.*?(?:[.?](?= )|(
 
 if (language) {
   document.documentElement.lang = code;
+  document.documentElement.dir = language.direction ?? "ltr";
   const walker = document.createTreeWalker(document.documentElement, NodeFilter.SHOW_TEXT);
   while (walker.nextNode()) {
     const text = walker.currentNode;

@@ -13,7 +13,7 @@ let [shownTelescope, cutAtMs] = ["", 0];
 
 const originMs = () => performance.now() + clockOffsetMs;
 
-/** @param {Status} status */
+/** @param {Pick<Status, "origin_time_ms" | "programme">} status */
 export function followProgramme(status) {
   clockOffsetMs = (status.origin_time_ms ?? NaN) - performance.now();
   if (status.programme?.telescope !== programme.telescope) cutAtMs = originMs() - NOTES_TRAIL_MS;
@@ -47,7 +47,7 @@ export function showProgramme(pictureMs, replayAt, waitingForSource) {
     announcement: announced,
     countdown: waitingForSource && Number.isNaN(pictureMs) ? "" : countdown,
   });
-  fill("chapters", chapterLinks(markers.filter(({ time_ms }) => time_ms <= originMs()), replayAt));
+  fill("chapters", chapterLinks(markers.filter(({ time_ms }) => !(time_ms > originMs())), replayAt)); // a replay has no clock, and shows them all
   return { title, countdown, spoken: announced };
 }
 

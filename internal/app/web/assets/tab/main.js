@@ -27,6 +27,8 @@ const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
 const KEEPERS = `umbra-keepers-${broadcast.key}`;
 let remembered = recall("localStorage", KEEPERS).split(" ").filter(Boolean);
 broadcast.keepers.push(...remembered);
+// The replay shows the title and the markers that this tab last had from the live show.
+const NOTES = `umbra-notes-${broadcast.key}`;
 // A page that was written after the origin's name had gone has only the replay.
 const onlyReplay = broadcast.origins.length === 0;
 const replaying = onlyReplay || new URLSearchParams(location.search).has("replay");
@@ -146,6 +148,7 @@ function follow(status) {
   explain(cutOff);
   const starved = isStarved(status);
   const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
+  if (status.notes) remember("sessionStorage", NOTES, status.notes);
   followProgramme(withProgramme); // announcements stand over the gateway's picture too
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
   if (cutOff && broadcast.gateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
@@ -158,6 +161,8 @@ function follow(status) {
 }
 
 function replay() {
+  const { title, markers } = JSON.parse(recall("sessionStorage", NOTES) || "{}");
+  followProgramme({ programme: { title, markers } });
   const recording = view.picture = new Replay(video, broadcast, (warnings) => showStage(null, warnings), giveUp);
   view.describe = () => recording.words();
   showStage(null, []);

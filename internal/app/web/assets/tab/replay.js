@@ -28,6 +28,9 @@ const LEFT_OUT = { code: "left-out", severity: "degraded" };
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
 const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
 
+/** @param {import("./show.js").Show} show @param {number} atMs */
+const positionAt = (show, atMs) => show.chunks.findLast(({ timeMs }) => timeMs <= atMs)?.positionS ?? 0;
+
 export class Replay extends Screen {
   #node;
   #keepers;
@@ -83,6 +86,9 @@ export class Replay extends Screen {
       this.#noteEnd(false);
     });
     video.addEventListener("ended", () => this.#noteEnd(true));
+    addEventListener("hashchange", () => {
+      if (this.#show && askedTimeMs()) video.currentTime = positionAt(this.#show, askedTimeMs());
+    });
     setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
     survey(this.#keepers, this.#node, (show) => {
       if (!this.#show?.chunks.length) this.#unanswered = !show;
@@ -128,7 +134,7 @@ export class Replay extends Screen {
     const played = this.#show?.chunks.slice(0, this.#next) ?? [];
     if (!this.#source || played.some(({ name }, i) => show.chunks[i]?.name !== name)) {
       const atMs = this.#source ? this.playheadMs : askedTimeMs();
-      this.#jumpToS = show.chunks.findLast(({ timeMs }) => timeMs <= atMs)?.positionS ?? 0;
+      this.#jumpToS = positionAt(show, atMs);
     }
     [this.#show, this.#better] = [show, undefined];
     this.#source?.lengthen(show.lengthS);
