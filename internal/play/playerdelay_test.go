@@ -55,7 +55,7 @@ func watchFrom(t *testing.T, chunks []arrival, cache func(*Hub) *segmentCache) (
 func TestAPlayerIsBackAtLiveAfterAStall(t *testing.T) {
 	for stall, want := range map[time.Duration]int{0: 0, 3: 0, 5: 0, 6: 1, 10: 5, 15: 10} {
 		var chunks []arrival
-		for n := range 35 {
+		for n := range 40 {
 			c := onTime(n, second(t, uint64(n), true))
 			if n >= 5 {
 				c.came = max(c.came, (6+stall)*time.Second)
