@@ -185,3 +185,13 @@ func TestChunksThatTheOtherOriginArchivedUnheardDoNotWait(t *testing.T) {
 		return status.ChunksArchived == 20 && status.ChunksWaiting == 0 && status.ChunksLost == 0
 	})
 }
+
+func TestNeitherOriginSaysThatNothingIsLostIfOneCannotKnow(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.origin.CountUnknown(1)
+	backup := s.addBackup()
+	s.await("the backup to say so too", func() bool {
+		status := backup.origin.Status().Origin
+		return status.LossesUnknown == 1 && status.Lost == nil
+	})
+}

@@ -65,6 +65,9 @@ func (a *accounts) count() {
 
 // close counts what the stop has cut off. It is called once the encoders and the archive have stopped.
 func (a *accounts) close() {
+	if a.source.ended() && a.ingest.Lost() > a.lost && a.ingest.Unmeasured() == a.unmeasured {
+		a.unknown++ // video was still waiting, and some of it may have come before the end
+	}
 	a.count()
 	if a.keep.Status().Origin.WriteError == nil {
 		a.record.update(func(s *recordState) { s.Unsettled = false })
