@@ -218,7 +218,7 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	must(t, umbra(t, "archive", "revoke", "--data", first.data, "--telescope", "west").Run())
 	first.kill()
 	backup.waitActing(true)
-	console.waitText("backup", "No backup")
+	console.waitText("backup", "The first origin does not answer")
 	add("west", 1)
 	add("east", 0)
 

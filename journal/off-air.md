@@ -15,12 +15,14 @@ The slicer knew only the ends that it had carried out itself, and the archive ha
 | Signing | A run outranks another only once their decisions agree. | The last 6.5 s were signed again on the first beacon, which has no decisions. Seven of eight timings of the test leaked. |
 | Depositing | A chunk waits up to 2 s for the other origin's word, once keepers answer again. | A race between the first deposit and the first beacon |
 | Depositing | A chunk is unseen if it ended after a viewer was last heard. | The flag is set when a chunk begins, and allows 1.5 s of silence, so an outage's first chunks counted as seen. |
+| Depositing | A start repeats the known stretches for the chunks on the disk. | A chunk is saved just before its release. If word of the end came in between, it stayed on the disk, and the next start archived it. |
 | Playing | A viewer plays nothing that another run made while the stream said "ended". | An origin that wakes, takes over on old news and is then heard hands out its backlog about 0.2 s before it learns of the end. |
 
 ## Wrong guesses
 
 The first three changes passed both outside scripts, and looked complete. A longer script under random faults then failed once, and reading the code for a cause gave the fourth.
-The simulator had never ended a show. Once it did, its third seed had 36 viewers play a second from off air, which gave the fifth. Three joiners still did after that, because they had the end from a bulletin and no slice.
+The simulator had never ended a show. Once it did, its third seed had 36 viewers play a second from off air, which gave the last. Three joiners still did after that, because they had the end from a bulletin and no slice.
+The long script still failed in two of seven runs. The record of one showed a chunk that was archived 80 s late, just after a restart, which gave the fifth.
 
 ## What is kept on purpose
 

@@ -111,7 +111,9 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	}
 	b.service.cookie = b.random.Uint64() | 1
 	b.ending = ending{since: chunk.EpochOf(cfg.Reserved), until: now.Add(learnEndFor)}
-	if b.followDecisions(); cfg.Reopen {
+	b.followDecisions()
+	b.recallOffAir()
+	if cfg.Reopen {
 		b.reopenKnownEnd(now)
 	}
 	if cfg.Backup {

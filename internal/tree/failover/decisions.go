@@ -35,6 +35,19 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 	}
 }
 
+// recallOffAir repeats at a start the times off air that an earlier process may have heard of late. Chunks of them may still be on its disk.
+func (b *Broadcaster) recallOffAir() {
+	if b.cfg.OnOffAir == nil || !b.cfg.Backup && b.cfg.Seen == 0 && len(b.cfg.Origins) < 2 {
+		return
+	}
+	for _, off := range b.cfg.Decisions.OffAir() {
+		if off.To == unit.Never {
+			_, off.To = b.cfg.Decisions.Ended() // nothing was signed once both origins had heard
+		}
+		b.cfg.OnOffAir(off, 0)
+	}
+}
+
 // adopt carries out a new set of decisions.
 func (b *Broadcaster) adopt(set decision.Set) {
 	if set.Digest() == b.cfg.Decisions.Digest() {
