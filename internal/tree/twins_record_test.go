@@ -3,7 +3,9 @@ package tree_test
 import (
 	"cmp"
 	"encoding/binary"
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -35,11 +37,15 @@ type signing struct {
 
 func (e signing) Play(c *chunk.Chunk) { e.w.archive = append(e.w.archive, archived{c}) }
 
+func (w *twins) show() ([]archived, []chain.Note) {
+	slices.SortFunc(w.archive, func(a, b archived) int { return cmp.Compare(a.Seq, b.Seq) })
+	return chain.Show(w.archive)
+}
+
 // replay returns the show, and fails unless that has each second from its first to its last once.
 func (w *twins) replay() []archived {
 	w.t.Helper()
-	slices.SortFunc(w.archive, func(a, b archived) int { return cmp.Compare(a.Seq, b.Seq) })
-	show, notes := chain.Show(w.archive)
+	show, notes := w.show()
 	for i, c := range show[1:] {
 		if step := c.made().Sub(show[i].made()); step != time.Second || notes != nil {
 			w.t.Fatalf("after %d chunks the replay moves by %v, and its notes are %v", i+1, step, notes)
@@ -48,11 +54,11 @@ func (w *twins) replay() []archived {
 	return show
 }
 
-// missASecond breaks an origin's feed between two chunks, and has it back one chunk later.
-func (w *twins) missASecond(o *twin) {
+// miss breaks an origin's feed between two chunks, for some whole seconds.
+func (w *twins) miss(o *twin, d time.Duration) {
 	o.node.Feed.EndChunk(w.now)
 	o.inChunk, o.noSource = false, true
-	w.run(time.Second)
+	w.run(d)
 	o.noSource = false
 	o.node.Feed.Connected()
 }
@@ -61,7 +67,7 @@ func TestASecondThatOnlyTheStandbyGotIsArchived(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)
 	viewer := w.watch(2)[0]
-	w.missASecond(w.first)
+	w.miss(w.first, time.Second)
 	w.run(4 * time.Second)
 	w.expectActing("after so short a break", w.first)
 	if show := w.replay(); len(show) != len(w.archive) {
@@ -101,10 +107,86 @@ func TestABackupWhoseFeedMissedASecondGivesItsPlaceToNoOther(t *testing.T) {
 	w := newTwins(t)
 	viewers := w.watch(4)
 	w.isolate(w.first.machine, viewers[0])
-	w.missASecond(w.backup)
+	w.miss(w.backup, time.Second)
 	w.parted = nil
 	w.run(15 * time.Second)
 	w.replay()
+}
+
+func TestTheSecondInWhichAnOriginStandsByIsArchivedIfTheOtherMissedIt(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(4)
+	w.run(100 * time.Millisecond)
+	w.isolate(w.first.machine, viewers[0])
+	w.backup.node.Feed.AbortChunk()
+	w.backup.inChunk, w.backup.noSource = false, true
+	w.run(700 * time.Millisecond)
+	w.parted = nil
+	w.run(200 * time.Millisecond)
+	w.expectActing("before that second is over", w.backup, failover.OriginSilent)
+	w.backup.noSource = false
+	w.backup.node.Feed.Connected()
+	w.run(5 * time.Second)
+	w.replay()
+	if skips := viewers[1].Status(w.now).Counters.Skips; skips != 1 {
+		t.Errorf("a viewer counts %d skips for the second that it missed", skips)
+	}
+}
+
+// The simulator's two feeds are level, and have no holes. These lag and break, while the origins crash and are cut off.
+func TestTheReplayHasEachArchivedSecondOnceWhateverTheFeedsDo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*feedSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w, random := newTwins(t), rand.New(rand.NewPCG(seed, 1))
+			origins := []*twin{w.first, w.backup}
+			origins[random.IntN(2)].later = time.Duration(max(0, random.IntN(10)-4)) * time.Second
+			viewers := w.watch(4)
+			w.run(8 * time.Second)
+			for range 5 {
+				random.Shuffle(2, func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
+				w.fail(random, origins[0], origins[1], slices.Clone(viewers[:random.IntN(4)]))
+				w.run(time.Duration(2+random.IntN(8)) * time.Second)
+			}
+			w.run(10 * time.Second)
+			show, notes := w.show()
+			got, want := secondsOf(show), slices.Compact(slices.Sorted(slices.Values(secondsOf(w.archive))))
+			if !slices.Equal(got, want) {
+				t.Errorf("the replay has %v with %v, and the archive %v", got, notes, want)
+			}
+		})
+	}
+}
+
+var feedSeeds = flag.Int("feed-seeds", 4, "how many seeds TestTheReplayHasEachArchivedSecondOnceWhateverTheFeedsDo plays")
+
+// fail gives an origin one fault, with some viewers at its site.
+func (w *twins) fail(random *rand.Rand, o, other *twin, site []*machine) {
+	lasts := time.Duration(1+random.IntN(6)) * time.Second
+	switch random.IntN(4) {
+	case 0:
+		w.miss(o, lasts)
+	case 1:
+		o.Node = nil
+		w.run(lasts)
+		w.start(o)
+	case 2:
+		w.isolate(append(site, o.machine)...)
+		w.run(lasts)
+	case 3:
+		w.isolate(append(site, o.machine)...)
+		w.miss(other, lasts)
+	}
+	w.parted = nil
+}
+
+func secondsOf(chunks []archived) (seconds []time.Duration) {
+	for _, c := range chunks {
+		seconds = append(seconds, c.made().Sub(1e18))
+	}
+	return seconds
 }
 
 func TestOriginsThatMeetRecordHowTheirClocksDiffer(t *testing.T) {

@@ -84,6 +84,10 @@ func TestSecondsThatWereSignedLateGoToTheirPlace(t *testing.T) {
 	expect(t, recorded(Record{}, stretch{7, 1, 1, 0, "abc.e..hij"}, stretch{7, 2, 900, 3, "D"}, stretch{7, 4, 70, 5, "FG"}), "abcdefghij", "")
 }
 
+func TestASecondThatOneRunMisdatesDisplacesNoOther(t *testing.T) {
+	expect(t, recorded(Record{}, stretch{7, 1, 1, 0, "abcde.g"}, stretch{7, 2, 900, 4, "abc"}, stretch{7, 4, 70, 5, "F"}), "abcdefg", "")
+}
+
 func TestUnseenPicturesDoNotFillTheTimeOfALongExposure(t *testing.T) {
 	places := recorded(Record{}, stretch{7, 1, 1, 0, "abCDEFGHIJKLMNOPQRSTUVW"}, stretch{7, 2, 3, 2, "xyz"})
 	for i := range 3 {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -105,11 +106,13 @@ func (c calendar) twinOf(n *second) (twin *second) {
 	return twin
 }
 
-// displaces reports whether viewers were given another chunk at the time of x. One that the run of x has too is another second, whatever its date.
+// displaces reports whether viewers were given another chunk at the time of x, by the dates of all its twins.
+// One that the run of x has too is another second, whatever its date.
 func (c calendar) displaces(x *second) bool {
 	middle := x.at.Add(x.length / 2)
+	elsewhen := func(y *second) bool { return middle < y.at || middle >= y.at.Add(y.length) }
 	for _, y := range c.near(middle) {
-		if y.slot.seen && y.at <= middle && middle < y.at.Add(y.length) && !y.slot.has(x.run) {
+		if y.slot.seen && !slices.ContainsFunc(y.slot.twins, elsewhen) && !y.slot.has(x.run) {
 			return true
 		}
 	}

@@ -57,3 +57,10 @@ func (s *Slicer) Skip() {
 		s.numbers.next()
 	}
 }
+
+// Unsigned says that this origin will not finish signing the open chunk, because it stands by now.
+func (b *Buffer) Unsigned() {
+	if t := b.receiving(); t != nil {
+		t.settled, t.seq = false, 0
+	}
+}

@@ -191,6 +191,7 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 		b.ending.ended, b.ending.at = b.cfg.Ended, now // its own last statement
 	}
 	b.Feed.dropped += b.origin.Slicer.Dropped
+	b.Feed.buffer.Unsigned()
 	b.evidence.since, b.evidence.aliveAt, b.evidence.suspectedAt, b.service.rival = now, now, 0, 0
 	b.partner.hurry()
 	if b.watch(now); b.relay.Node().Store.Tip() != nil {

@@ -37,7 +37,8 @@ type Feed struct {
 	// heldPrint is that chunk's fingerprint, and waiting has the chunks of a new connection, which wait behind it.
 	heldPrint uint64
 	waiting   []*slicer.Take
-	beganAt   unit.Instant // when the last chunk without timestamps did
+	beganAt   unit.Instant // when the last chunk without timestamps began
+	wholeAt   unit.Instant // and the last of those that came whole
 	connected bool         // the next chunk is the first of a new connection
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
@@ -56,7 +57,7 @@ func (f *Feed) shift(step time.Duration) {
 	f.cadence.Shift(step)
 	if f.wroteAt != 0 {
 		f.steadySince, f.wroteAt, f.ownRhythmAt = f.steadySince.Add(step), f.wroteAt.Add(step), f.ownRhythmAt.Add(step)
-		f.forgotAt, f.beganAt = f.forgotAt.Add(step), f.beganAt.Add(step)
+		f.forgotAt, f.beganAt, f.wholeAt = f.forgotAt.Add(step), f.beganAt.Add(step), f.wholeAt.Add(step)
 	}
 }
 
@@ -104,7 +105,7 @@ func (f *Feed) Connected() {
 // BeginChunk starts a chunk of a source that has no timestamps. Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
 func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
 	now := f.node.wake(local)
-	if f.connected && !f.brokenOff && f.beganAt != 0 && now.Sub(f.beganAt) > missedAfter && f.node.partner.present(now) && f.node.partner.last.Steady {
+	if f.connected && !f.brokenOff && f.wholeAt != 0 && now.Sub(f.wholeAt) > missedAfter && f.node.partner.present(now) && f.node.partner.last.Steady {
 		f.noteHole()
 	}
 	f.begin(now, f.cadence.Begin(now, keyframe))
@@ -207,6 +208,7 @@ func (f *Feed) SignChunk() *chunk.Chunk {
 func (f *Feed) EndChunk(local unit.Instant) {
 	now := f.node.wake(local)
 	f.cadence.End(now)
+	f.wholeAt = f.beganAt
 	if f.buffer.End(); f.node.origin == nil {
 		f.released = f.lastSigned()
 		f.signed.Print, f.signed.Time = f.buffer.Latest()
