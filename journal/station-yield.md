@@ -41,4 +41,4 @@ These runs are 30 s of a real `add` and a real SRT feed of 0.9 Mbps, on a line o
 | 150 ms | 120, 6, 107 | 7, 36, 25 | 0.60 to 0.91 | 0.62 to 0.80 | 2 of 3 | 3 of 3 |
 
 So it saves about two thirds of the dropped packets, and does not close the bug. SRT's latency was 250 ms, which leaves little time for a repair at 150 ms.
-Its cost on a line with jitter and no feed has not been measured.
+Alone on 20 Mbps it got 16.1, 14.4 and 13.4 Mbps, beside 16.0, 14.4 and 14.4 before. On Wi-Fi, whose jitter can pass for keyframes, it has not been measured. It pauses for at most 28% of the time.

@@ -1,5 +1,7 @@
 # A camera with a fast clock was held back, and passed for live
 
+These fixes and their tests have been replaced: [every hold now counts as age](../held-pictures.md).
+
 **Found by** an outside test of the encoders.
 
 **How it showed.** 30 pictures a second were stamped as 25. After 80 s viewers played pictures that were 12.5 s old, and said `live`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each chunk's last slice is later by a sync of the file and its folder. For 250 kB on a busy build machine that was 2.4 ms at the median and 21 ms at most, in 100 tries.
 
-A disk that needs over 0.1 s, or takes no writes, still leaves the chunk in memory alone, as TestAChunkThatASlowDiskHasNotTakenOutlastsAPowerCut shows. Only stopping the show for the disk could close that, and the show is promised to go on. The same holds for a disk that is lost before any keeper has the chunk.
+A disk that needs over 0.1 s, or takes no writes, still leaves the chunk in memory alone, and the next start [says that its losses are unknown](../accounting-for-seconds.md). Only stopping the show for the disk could close that, and the show is promised to go on. The same holds for a disk that is lost before any keeper has the chunk.
