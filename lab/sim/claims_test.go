@@ -22,7 +22,7 @@ var claims = []struct {
 	{"households", 0.4}, {"hard-nat", 1}, {"narrow", 0.5}, {"sagging-relays", 1},
 	{"shared-lines", 1}, {"operator-player", 1}, {"bad-entries", 0.3}, {"dead-entries", 0.3}, {"server-lost", 1},
 	{"fibre", 1}, {"just-enough", 1}, {"failover", 1}, {"hiccups", 1}, {"browsers-small", 1}, {"few-liars", 1},
-	{"narrow-relays", 1},
+	{"narrow-relays", 1}, {"slow-neighbours", 0.25},
 }
 
 // shrinkIngests keeps the stations busy as long, with a tenth of the bytes, and

@@ -57,7 +57,7 @@ func (c *Conn) SetupTime() time.Duration { return c.setup }
 
 func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) {
 	if m.To.IsValid() {
-		if t.Introduces(from, m) && t.MayContact(m.To) && t.mayPass(now, &m.Session) {
+		if t.Introduces(from, m) && t.MayContact(m.To) && t.mayPass(now, &t.signals, &m.Session) {
 			t.SendPlain(now, m.To, &wire.Signal{Nonce: m.Nonce, Session: m.Session})
 		}
 		return
@@ -71,7 +71,11 @@ func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) 
 	}
 }
 
-// mayPass limits what the node sends as an introducer. A session, which may be nil, counts as a second answer.
-func (t *Table) mayPass(now unit.Instant, s *wire.Session) bool {
-	return t.mayAnswer(now, &t.knocks) && (s == nil || t.mayAnswer(now, &t.knocks))
+// mayPass limits what the node sends as an introducer. A session, which may be nil, doubles the size. Signals have a budget
+// of their own, so that a flood of new introductions cannot keep those that have begun from finishing.
+func (t *Table) mayPass(now unit.Instant, budget *unit.Bucket, s *wire.Session) bool {
+	if s == nil {
+		return t.mayAnswer(now, budget, strangerAnswerBytes)
+	}
+	return t.mayAnswer(now, budget, 2*strangerAnswerBytes)
 }

@@ -97,11 +97,11 @@ type Table struct {
 	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
 	LaneBytes int
 
-	connector     Connector // nil in a program
-	conns         []*Conn
-	out           wire.Packet
-	refusing      bool
-	dials, knocks unit.Bucket
+	connector              Connector // nil in a program
+	conns                  []*Conn
+	out                    wire.Packet
+	refusing               bool
+	dials, knocks, signals unit.Bucket
 }
 
 // All returns the connections. One may be closed during the loop.
@@ -225,7 +225,7 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 	c := t.find(func(c *Conn) bool { return !c.outgoing && c.remote == p.Remote && c.Peer.Addr == p.Addr })
 	if c == nil {
-		if t.refusing || p.Peer == t.NAT.Self().ID || !t.mayAnswer(now, &t.dials) {
+		if t.refusing || p.Peer == t.NAT.Self().ID || !t.mayAnswer(now, &t.dials, strangerAnswerBytes) {
 			return
 		}
 		if c = t.add(now, wire.Offer{Contact: wire.Contact{ID: p.Peer, Way: wire.Way{Addr: p.Addr}}}, unproven); c == nil {

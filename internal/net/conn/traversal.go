@@ -148,7 +148,7 @@ func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Intro
 
 // knock sends m to the peer on c, if there is one.
 func (t *Table) knock(now unit.Instant, c *Conn, m *wire.Knock) {
-	if c != nil && t.mayPass(now, m.Session) {
+	if c != nil && t.mayPass(now, &t.knocks, m.Session) {
 		t.Send(now, c, m)
 	}
 }
@@ -156,7 +156,7 @@ func (t *Table) knock(now unit.Instant, c *Conn, m *wire.Knock) {
 // onKnock sends the Punch that a neighbour asks for.
 func (t *Table) onKnock(now unit.Instant, from *Conn, m *wire.Knock) {
 	switch {
-	case t.SparesStrangers || !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
+	case t.SparesStrangers || !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks, strangerAnswerBytes):
 	case m.Test && t.NAT.TestsFirst(now, m.Addr.Addr()):
 		t.TestReach(now, from, nil)
 	case t.connector != nil:
@@ -180,7 +180,7 @@ func (t *Table) onPunch(now unit.Instant, from netip.AddrPort, m *wire.Punch) {
 }
 
 // mayAnswer limits what strangers can make the node send.
-func (t *Table) mayAnswer(now unit.Instant, budget *unit.Bucket) bool {
+func (t *Table) mayAnswer(now unit.Instant, budget *unit.Bucket, bytes int) bool {
 	rate := max(t.Uplink.Capacity().Times(tuning.StrangerShare), tuning.StrangerFloor)
-	return budget.Take(now, rate, strangerAnswerBytes, tuning.StrangerBurst)
+	return budget.Take(now, rate, bytes, tuning.StrangerBurst)
 }

@@ -66,7 +66,7 @@ func (t *Total) People(now unit.Instant) *wire.People {
 	var best wire.People
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
 		p := t.tallyOf(second).People
-		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+tuning.CountTravel
+		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+2*tuning.CountTravel
 		if settled && admitted(p) >= admitted(best) || p.Watching >= best.Watching && p.Behind >= best.Behind {
 			best.Watching, best.Behind = p.Watching, p.Behind
 		}
