@@ -26,6 +26,7 @@ The long script still failed in two of seven runs. The record of one showed a ch
 
 ## What is kept on purpose
 
-An origin on the far side of a split cannot know of an end, and its viewers go on watching. What they were shown stays in the archive.
+An origin on the far side of a split cannot know of an end, and its viewers go on watching. What they were shown stays in the archive, apart from the last second before word came.
 Dropping everything that touches a stretch would be simpler, but an end pressed by mistake at a backup that is cut off would then delete a show that the whole audience had seen.
-An entry that keepers already hold is not withdrawn either. The checker excuses these two cases, and an end that was lost with its only disk.
+An entry that keepers already hold is not withdrawn either. The checker excuses these two cases, and an end or a reopening that was lost with a disk before the origins met.
+In two of 100 schedules with an end, such a loss left viewers saying "ended", once for good. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.

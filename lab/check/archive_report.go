@@ -134,6 +134,7 @@ func (a *Archive) unarchived(byHash map[string]Claim) (count int, chunks []int) 
 			count++
 		}
 	}
+	excused = union(excused, a.run.offAir) // the archive is owed no second from off air
 	for index, isMissing := range missing {
 		if isMissing && !excused.overlaps(span{Due(index), Due(index + 1)}) {
 			chunks = append(chunks, index)

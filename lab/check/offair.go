@@ -23,6 +23,7 @@ func (o origins) parted() spans {
 }
 
 // mayBeEnded is each time off air, and what follows it for as long as word of the reopening could not reach a host.
+// If that word was lost, the broadcast may stay ended.
 func (c *Checker) mayBeEnded(host HostID, down []spans) (ended spans) {
 	if len(c.offAir) == 0 {
 		return nil
@@ -32,28 +33,36 @@ func (c *Checker) mayBeEnded(host HostID, down []spans) (ended spans) {
 			ended = ended.add(max(s.from, c.offAir[0].from), s.to)
 		}
 	}
+	for _, off := range c.offAir {
+		if _, lost := c.origins.firstMeeting(off.to); lost {
+			ended = union(ended, spans{{off.from, forever}})
+		}
+	}
 	return ended
 }
 
-// firstMeeting returns when, after an end, all the origins first ran and reached each other for tellWithin.
-func (o origins) firstMeeting(end time.Duration) time.Duration {
+// firstMeeting returns when, after a decision, all the origins first ran and reached each other for tellWithin.
+// It also reports whether one lost its disk before that. The decision may have been on no other.
+func (o origins) firstMeeting(decided time.Duration) (met time.Duration, lost bool) {
 	apart := union(append(o.downtimes(), o.parted())...)
-	meeting, met := spans{{end, o.run.end}}.minus(apart).longerThan(tellWithin)
+	met = forever
+	if meeting, found := (spans{{decided, o.run.end}}).minus(apart).longerThan(tellWithin); found {
+		met = meeting.from
+	}
 	for _, origin := range o.peers {
-		// The end may have been on no other disk.
-		met = met && !slices.ContainsFunc(o.run.Archive.harmed[origin], func(at time.Duration) bool { return at >= end && at <= meeting.from })
+		lost = lost || slices.ContainsFunc(o.run.Archive.harmed[origin], func(at time.Duration) bool { return at >= decided && at <= met })
 	}
-	if !met {
-		return forever
-	}
-	return meeting.from
+	return met, lost
 }
 
 // judgeOffAir finds the seconds from off air that were played or archived. An origin that cannot have heard of the end goes on
 // in good faith. So such a second is excused at viewers that had not heard either, and in the archive if it was played or deposited by then.
 func (c *Checker) judgeOffAir(viewers []viewer) {
 	for _, off := range c.offAir {
-		met := c.origins.firstMeeting(off.from)
+		met, lost := c.origins.firstMeeting(off.from)
+		if lost {
+			continue
+		}
 		// The origins' clocks, and a chunk's date, may be a little off.
 		const slack = 300 * time.Millisecond
 		isOff := func(index int) bool { return Due(index+1) > off.from+slack && Due(index) < off.to-slack }

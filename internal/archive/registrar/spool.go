@@ -117,8 +117,6 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 	if waiting, _ := s.count(); waiting >= maxSpooled {
 		return store.ErrFull
 	}
-	s.mu.Lock()
-	s.mu.Unlock()
 	return s.fs.Put(spoolPath(item.File.Name), codec.EncodeFile(spoolMagic, item), wait)
 }
 
