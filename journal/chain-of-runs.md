@@ -67,6 +67,8 @@ The failover did leave package `tree`, and reaches it only through `roles.go`.
 - The first rule for old archives took any run's last chunk for a short twin at its place. That dropped the last second of a fork. It now also needs the chunks before to be twins.
 - Chunks were first taken to last one second. During a long exposure, another telescope's unaired seconds then looked like a hole, and would have been archived and replayed.
 - Prints alone did not stop a viewer from going back. One that had just joined had no twin for the older second that came first. A viewer now holds another clock's chunks until that run has told the time.
+- Late seconds were first placed by their dates. With one feed 1 to 5 s behind and breaks in it, 6 of 700 random schedules then had a wrong replay. Their record now names the chunk that they follow.
+- A chunk first counted as signed from its first byte. An origin that stood by in the middle of one never archived it, which a run with real processes showed in two outages of four.
 - A new run that heard of the old counts before its first chunk leapt at every takeover. It now goes on from the other origin's counts first.
 
 ## What stays unknown

@@ -14,6 +14,9 @@ func (m *merger) add(r *run) {
 	for i, l := range m.show {
 		l.position = i
 		for _, s := range l.twins {
+			if r.late && s.Seq == r.after {
+				r.fills, from = l, min(from, i)
+			}
 			if s.at.Add(s.length) > r.first().at.Add(-maxApart) && r.beside(s.run) {
 				earlier.add(s)
 				from = min(from, i)
@@ -27,7 +30,7 @@ func (m *merger) add(r *run) {
 	for i := range r.seconds {
 		n := &r.seconds[i]
 		switch position := n.slot.position; {
-		case position == unplaced && n.Unseen && earlier.displaces(n):
+		case position == unplaced && n.Unseen && !r.late && earlier.displaces(n):
 			m.notes.add(Unaired, n.Seq)
 		case position == unplaced:
 			fresh = append(fresh, n)
@@ -35,6 +38,9 @@ func (m *merger) add(r *run) {
 			m.weave(old[:position-from], fresh, r, own)
 			m.show = append(m.show, n.slot)
 			old, from, fresh = old[position-from+1:], position+1, nil
+			if r.late {
+				r.fills = n.slot
+			}
 		}
 	}
 	m.weave(old, fresh, r, own)
@@ -113,14 +119,17 @@ func comesBefore(s, before *second, stretch []*second) bool {
 		return true
 	}
 	last := stretch[len(stretch)-1]
+	if fills := last.run.fills; fills != nil {
+		return s.slot.position <= fills.position
+	}
 	return !last.run.beside(s.run) || last.run.continues(s) && !last.Unseen || s.at < last.at.Add(last.length/2)
 }
 
 // keep appends an old slot, unless nobody saw it and r had something else on air then.
 func (m *merger) keep(l *slot, stretch []*second, r *run, own calendar) {
 	s := l.twins[0]
-	if l.taken != r && r.beside(s.run) && !r.continues(s) {
-		if !l.seen && own.displaces(s) {
+	if l.taken != r && !r.late && r.beside(s.run) && !r.continues(s) {
+		if !l.seen && !s.run.late && own.displaces(s) {
 			m.notes.add(Unaired, s.Seq)
 			return
 		}

@@ -20,6 +20,8 @@ const maxMeetings = 3
 type Record struct {
 	// After is the chunk that the run continues. One that found no such chunk gives the highest number that it knew to be in use, or zero.
 	After uint64
+	// Late says that the run was never on air. It holds seconds that the show had missed, which come directly after that chunk.
+	Late bool
 	// Met has the latest other clocks that have dated chunks, and have been compared with this run's.
 	Met []Meeting
 	// Corrected says that the origin's computer has been set to another time during the show. Correction is then what to add to all dates of this run's clock.
@@ -46,6 +48,7 @@ const (
 	tagAfter = 1 + iota
 	tagMeeting
 	tagCorrection
+	tagLate
 )
 
 // Link returns the record as a chunk carries it.
@@ -58,6 +61,9 @@ func (r Record) Link() chunk.Link {
 	}
 	if r.Corrected {
 		add(tagCorrection, binary.AppendVarint(nil, r.Correction.Milliseconds()))
+	}
+	if r.Late {
+		add(tagLate, nil)
 	}
 	return chunk.Link(link)
 }
@@ -72,6 +78,8 @@ func RecordOf(link chunk.Link) (r Record) {
 			r.After, _ = binary.Uvarint(value)
 		case tag == tagMeeting && len(value) > 8:
 			r.Met = append(r.Met, Meeting{binary.BigEndian.Uint64(value), milliseconds(value[8:])})
+		case tag == tagLate:
+			r.Late = true
 		case tag == tagCorrection:
 			r.Corrected, r.Correction = true, milliseconds(value)
 		}

@@ -28,7 +28,7 @@ func recorded(last Record, stretches ...stretch) (places []Place) {
 }
 
 func TestARecordIsReadAsItWasWritten(t *testing.T) {
-	want := Record{After: 1<<53 - 1, Corrected: true, Correction: -100_000 * time.Hour}
+	want := Record{After: 1<<53 - 1, Late: true, Corrected: true, Correction: -100_000 * time.Hour}
 	for run := range uint64(5) {
 		want.Meet(Meeting{^run, -time.Duration(run) * 100_000 * time.Hour})
 	}
@@ -82,6 +82,12 @@ func TestOnlyAChunkWithTheSameOpeningReplacesAShortOne(t *testing.T) {
 
 func TestSecondsThatWereSignedLateGoToTheirPlace(t *testing.T) {
 	expect(t, recorded(Record{}, stretch{7, 1, 1, 0, "abc.e..hij"}, stretch{7, 2, 900, 3, "D"}, stretch{7, 4, 70, 5, "FG"}), "abcdefghij", "")
+}
+
+func TestALateSecondFollowsTheChunkThatItsRecordNamesWhateverTheDates(t *testing.T) {
+	for _, at := range []float64{-20, 0, 3, 5, 40} {
+		expect(t, recorded(Record{Late: true, After: chunk.Number(1, 3)}, stretch{7, 1, 1, 0, "abc.efg"}, stretch{7, 2, 900, at, "D"}), "abcdefg", "")
+	}
 }
 
 func TestASecondThatOneRunMisdatesDisplacesNoOther(t *testing.T) {

@@ -24,9 +24,12 @@ type second struct {
 type run struct {
 	seconds []second
 	after   uint64 // Record.After
-	rank    int    // in the order in which the runs are merged
-	clock   *clock
-	loops   map[uint32]bool // nil until inLoop needs it
+	late    bool   // Record.Late
+	// fills is the slot of the chunk after which a late run goes, if the show has that.
+	fills *slot
+	rank  int // in the order in which the runs are merged
+	clock *clock
+	loops map[uint32]bool // nil until inLoop needs it
 }
 
 func (r *run) first() *second { return &r.seconds[0] }
@@ -39,7 +42,8 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 		for count < len(seconds) && seconds[count].Run == first.Run && chunk.EpochOf(seconds[count].Seq) == chunk.EpochOf(first.Seq) {
 			count++
 		}
-		r := &run{seconds: seconds[:count], after: RecordOf(first.Link).After, clock: clocks.of(first.Place)}
+		record := RecordOf(first.Link)
+		r := &run{seconds: seconds[:count], after: record.After, late: record.Late, clock: clocks.of(first.Place)}
 		// Before there were records, only the places showed that a run had found the chunk which it continues.
 		if n := len(runs); first.Link == "" && n > 0 && runs[n-1].clock == r.clock && chunk.Follows(runs[n-1].last().Seq, first.Seq) {
 			r.after = runs[n-1].last().Seq

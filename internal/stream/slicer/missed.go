@@ -10,9 +10,9 @@ import (
 // overlapWithin is how close two chunks must begin to have pictures in common. It is a chunk's length, less the jitter of dates.
 const overlapWithin = chunkTime - 2*paceJitter
 
-// Missed returns, once each, the whole chunks that only this origin has had. They lie between two that one of the origins has signed,
-// at a time for which the other has shown nothing else. It returns none from around a time off air, which the other may have left out.
-func (b *Buffer) Missed(off offair.Stretches) (missed []*Take) {
+// Missed plans a late run for each stretch of whole chunks that only this origin has had, once. They lie between two that one of the origins has signed,
+// at a time for which the other has shown nothing else. It plans none from around a time off air, which the other may have left out.
+func (b *Buffer) Missed(off offair.Stretches) (plans []*Succession) {
 	last := -1
 	for i, t := range b.takes {
 		t.settled = t.settled || t.Whole && b.skew.has(b.skew.otherPast, t.print)
@@ -20,17 +20,35 @@ func (b *Buffer) Missed(off offair.Stretches) (missed []*Take) {
 			continue
 		}
 		if last >= 0 {
-			onAir := !off.Touch(b.takes[last].Made, t.Made.Sub(b.takes[last].Made))
-			for _, between := range b.takes[last+1 : i] {
-				between.settled = true
-				if between.Whole && onAir && !b.otherFills(between, b.takes[last].Made) {
-					missed = append(missed, between)
-				}
-			}
+			plans = append(plans, b.planLate(b.takes[last], b.takes[last+1:i], t, off)...)
 		}
 		last = i
 	}
-	return missed
+	return plans
+}
+
+// planLate settles the takes between two, and returns the plan for those that are to be archived, if any are.
+func (b *Buffer) planLate(before *Take, between []*Take, next *Take, off offair.Stretches) []*Succession {
+	var missed []*Take
+	for _, t := range between {
+		t.settled = true
+		if t.Whole && !b.otherFills(t, before.Made) {
+			missed = append(missed, t)
+		}
+	}
+	if missed == nil || off.Touch(before.Made, next.Made.Sub(before.Made)) {
+		return nil
+	}
+	plan := &Succession{late: true, after: before.seq, unshown: missed}
+	for _, s := range b.signed {
+		if b.skew.same(s.Print, before.print) {
+			plan.after = s.Seq
+		}
+	}
+	if b.skew.ownPast.repeats(before.print) {
+		plan.after = 0 // its pictures do not say which chunk that was, so the dates must
+	}
+	return []*Succession{plan}
 }
 
 // otherFills reports whether the other origin has a chunk of its own for a take's time, as it does with another telescope or other cuts.
@@ -39,16 +57,6 @@ func (b *Buffer) otherFills(t *Take, since unit.Instant) bool {
 	return slices.ContainsFunc(b.skew.otherPast, func(d dated) bool {
 		return d.made > since && d.made.Sub(t.Made) < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
 	})
-}
-
-// Archive signs chunks for the archive alone.
-func (s *Slicer) Archive(now unit.Instant, takes []*Take) {
-	for _, t := range takes {
-		if t.Made.Sub(s.start.Made) > longestChunk {
-			s.Skip()
-		}
-		s.signTakes(now, []*Take{t}, true)
-	}
 }
 
 // Skip uses up a number, so that viewers know of a second that is missing.

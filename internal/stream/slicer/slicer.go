@@ -181,7 +181,7 @@ func (s *Slicer) header(st Start) chunk.Header {
 // link returns the run's record.
 func (s *Slicer) link() chunk.Link {
 	record := *s.Record
-	record.After = s.numbers.after
+	record.After, record.Late = s.numbers.after, s.cfg.Succeeds != nil && s.cfg.Succeeds.late
 	return record.Link()
 }
 

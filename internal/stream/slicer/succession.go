@@ -25,6 +25,7 @@ type Succession struct {
 	Place uint32
 
 	after          uint64 // the chunk that the run continues, if it has found that in its own source
+	late           bool   // chain.Record.Late
 	unshown, shown []*Take
 	// counted says that the run waits for the take with its Place, if the buffer has yet to get that.
 	counted bool

@@ -7,25 +7,24 @@ import (
 )
 
 // archiveMissed signs the seconds that the other origin's feed has missed. They make a run of their own, which no viewer hears
-// of, so it displaces nothing. The replay puts them in their place by their dates.
+// of, so it displaces nothing. Its record gives them their place in the replay.
 func (b *Broadcaster) archiveMissed(now unit.Instant) {
 	if b.cfg.Unshown == nil || b.clock.run == 0 || !b.partner.present(now) || !b.partner.agrees() {
 		return
 	}
 	cfg := &b.cfg
-	missed := b.Feed.buffer.Missed(cfg.Decisions.OffAir())
-	if len(missed) == 0 {
-		return
+	for _, plan := range b.Feed.buffer.Missed(cfg.Decisions.OffAir()) {
+		plan.Epoch = b.highestEpoch()
+		s := slicer.New(now, slicer.Config{
+			Signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, Run: b.clock.run, Seed: b.random.Uint64(), Backup: cfg.Backup,
+			Succeeds: plan, Began: cfg.Began, Restarted: true, Rate: cfg.Rate, Span: cfg.Span,
+			Reserve:   func(seq uint64) { b.missedEpoch = chunk.EpochOf(seq) },
+			OnUnshown: cfg.Unshown,
+		})
+		s.Record = &b.record
+		s.SetOffAir(now, cfg.Decisions.OffAir())
+		s.Resume(now)
 	}
-	s := slicer.New(now, slicer.Config{
-		Signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, Run: b.clock.run, Seed: b.random.Uint64(), Backup: cfg.Backup,
-		Succeeds: &slicer.Succession{Epoch: b.highestEpoch()}, Began: cfg.Began, Restarted: true, Rate: cfg.Rate, Span: cfg.Span,
-		Reserve:   func(seq uint64) { b.missedEpoch = chunk.EpochOf(seq) },
-		OnUnshown: cfg.Unshown,
-	})
-	s.Record = &b.record
-	s.SetOffAir(now, cfg.Decisions.OffAir())
-	s.Archive(now, missed)
 }
 
 // highestEpoch returns the one that a new run must be above.
