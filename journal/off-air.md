@@ -24,9 +24,15 @@ The first three changes passed both outside scripts, and looked complete. A long
 The simulator had never ended a show. Once it did, its third seed had 36 viewers play a second from off air, which gave the last. Three joiners still did after that, because they had the end from a bulletin and no slice.
 The long script still failed in two of seven runs. The record of one showed a chunk that was archived 80 s late, just after a restart, which gave the fifth.
 
+## Keepers on the far side
+
+All of this stops a chunk before its entry is signed. With three keepers and the encoder on the side of the origin that was cut off, it deposited every second at once, and the export had 11 s from off air that no viewer had seen.
+The ends are in the log, so readers now apply the same rule to unseen chunks. In the same outage, the export then ended with the second in which the show was ended.
+The origin could have withdrawn those entries instead, but only if it survives to hear of the end.
+
 ## What is kept on purpose
 
 An origin on the far side of a split cannot know of an end, and its viewers go on watching. What they were shown stays in the archive, apart from the last second before word came.
 Dropping everything that touches a stretch would be simpler, but an end pressed by mistake at a backup that is cut off would then delete a show that the whole audience had seen.
-An entry that keepers already hold is not withdrawn either. The checker excuses these two cases, and an end or a reopening that was lost with a disk before the origins met.
+An entry that keepers already hold stays on their disks too. The checker excuses these two cases, and an end or a reopening that was lost with a disk before the origins met.
 In two of 100 schedules with an end, such a loss left viewers saying "ended", once for good. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.

@@ -17,14 +17,10 @@ type logExchange struct {
 	moments momentExchange
 }
 
-func decisionOf(s catalogue.Setting) decision.Decision {
-	return decision.Decision{Key: decision.Key(s.Key), Value: s.Value, Basis: decision.Decided, At: unit.Instant(s.Seq)}
-}
-
 // read returns the log's decisions that are later than the set's, and that an origin with these flags can take now.
 func (x *logExchange) read(set decision.Set, log archive.DecisionLog, flags Flags, reopening bool) (later []decision.Decision) {
 	for _, s := range log.Settings {
-		theirs := decisionOf(s)
+		theirs := s.Decided()
 		switch {
 		case decision.Compare(theirs, set.Get(theirs.Key)) <= 0:
 		case log.Recovering && theirs.Key.Kind() == telescopeKind && theirs.Value != "":
@@ -45,14 +41,14 @@ func (x *logExchange) write(set decision.Set, log archive.DecisionLog, record fu
 		x.logged, x.moments.sent = map[decision.Key]unit.Instant{}, map[decision.Key]unit.Instant{}
 	}
 	for _, s := range log.Settings {
-		theirs := decisionOf(s)
+		theirs := s.Decided()
 		x.logged[theirs.Key] = max(x.logged[theirs.Key], theirs.At)
 	}
 	lacked := slices.DeleteFunc(slices.Clone(set.All()), func(d decision.Decision) bool { return d.Basis != decision.Decided || d.At <= x.logged[d.Key] })
 	markers, records := x.moments.lacked(set, log.Marks)
 	for _, d := range lacked {
 		// No control or flag takes a value that is too long for a record.
-		if f, err := (catalogue.Setting{Key: string(d.Key), Value: d.Value, Seq: uint64(d.At)}).Decision(); err == nil {
+		if f, err := catalogue.SettingOf(d).Decision(); err == nil {
 			records = append(records, f)
 		}
 	}

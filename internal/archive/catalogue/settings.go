@@ -3,6 +3,10 @@ package catalogue
 import (
 	"encoding/base64"
 	"strings"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/offair"
+	"umbra/internal/tree/decision"
 )
 
 // settingPrefix is followed by a key in base64 for URLs, and a slash. Then come ":" and the escaped value,
@@ -15,10 +19,18 @@ var (
 	unescapeValue = strings.NewReplacer("%25", "%", "%2F", "/", "%00", "\x00")
 )
 
-// Setting is a decision of the operator that the archive only keeps, for an origin that has missed or lost it. The higher Seq stands.
+// Setting is a decision of the operator that the archive keeps, mainly for an origin that has missed or lost it. The higher Seq stands.
 type Setting struct {
 	Key, Value string
 	Seq        uint64
+}
+
+// SettingOf returns the setting that keeps a decision. Its Seq is the decision's date.
+func SettingOf(d decision.Decision) Setting { return Setting{string(d.Key), d.Value, uint64(d.At)} }
+
+// Decided returns the decision that the setting keeps.
+func (s Setting) Decided() decision.Decision {
+	return decision.Decision{Key: decision.Key(s.Key), Value: s.Value, Basis: decision.Decided, At: unit.Instant(s.Seq)}
 }
 
 // Decision records the setting.
@@ -27,7 +39,7 @@ func (s Setting) Decision() (File, error) {
 	return f, CheckName(f.Name)
 }
 
-func settingOf(f File) (s Setting, ok bool) {
+func readSetting(f File) (s Setting, ok bool) {
 	keyText, valueText, _ := strings.Cut(strings.TrimPrefix(f.Name, settingPrefix), "/")
 	key, badKey := base64.RawURLEncoding.DecodeString(keyText)
 	if escaped, found := strings.CutPrefix(valueText, ":"); found {
@@ -40,11 +52,20 @@ func settingOf(f File) (s Setting, ok bool) {
 // Settings returns the record that stands for each key, in no order.
 func (r *Records) Settings() (settings []Setting) {
 	for _, f := range r.settings {
-		if s, ok := settingOf(f); ok {
+		if s, ok := readSetting(f); ok {
 			settings = append(settings, s)
 		}
 	}
 	return settings
+}
+
+// OffAir returns the times for which the operator has ended the broadcast.
+func (r *Records) OffAir() offair.Stretches {
+	var decided []decision.Decision
+	for _, s := range r.Settings() {
+		decided = append(decided, s.Decided())
+	}
+	return decision.Set{}.Merge(decided...).OffAir()
 }
 
 // Settings is that of the catalogue's Records.

@@ -15,7 +15,7 @@ type signedEntries []*catalogue.Entry
 func (es signedEntries) Search(_ context.Context, f catalogue.Filter, found func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	matcher, err := f.Matcher()
 	for _, e := range es {
-		if err == nil && matcher.Matches(e.Items()[0]) {
+		if err == nil && (f.Records && e.IsRecord() || matcher.Matches(e.Items()[0])) {
 			found(nil, e.Items())
 		}
 	}

@@ -65,6 +65,9 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	all, s.Withdrawn = catalogue.Order(all), catalogue.Order(s.Withdrawn)
 	catalogue.MarkVersions(all)
 	correctDates(all)
+	if len(filter.Wanted) == 0 {
+		all = withoutOffAir(all, s.Records.OffAir())
+	}
 	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	for i, it := range s.Items {
 		if matcher.WantsByHash(it) {
