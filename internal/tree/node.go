@@ -111,7 +111,7 @@ func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 func (r *relay) Done() bool { return r.done }
 
 // HandshakeRate implements Node.
-func (r *relay) HandshakeRate() unit.Rate { return r.node.HandshakeRate() }
+func (r *relay) HandshakeRate() unit.Rate { return r.node.HandshakeRate(r.down.Subtree.SpareUpload()) }
 
 // Worked implements Node.
 func (r *relay) Worked(busy, span time.Duration) {

@@ -30,6 +30,9 @@ const Unheard Figure = "unheard"
 
 const unheardDelay = 20 * time.Second
 
+// Unanswered is how many browsers the origin says are calling it in vain. Its counts may lack those too.
+const Unanswered Figure = "unanswered"
+
 // NotKnown is the value of a figure that the origin says it does not know.
 const NotKnown = -1
 
@@ -165,7 +168,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	for _, id := range cn.run.peers[origin] {
 		unheard, counted := peopleShown(cn.run.procs[id].readings)
 		for _, seen := range cn.run.procs[id].readings {
-			if seen.figure == StandingBy {
+			if seen.figure == StandingBy || seen.figure == Unanswered {
 				continue
 			}
 			recent := span{seen.at - figureDelay, seen.at + 1}
@@ -204,13 +207,13 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	}
 }
 
-// peopleShown returns, for the time of each reading, how many people the origin called unheard and how many it counted.
+// peopleShown returns, for the time of each reading, how many people the origin called unheard or unanswered, and how many it counted.
 func peopleShown(readings []reading) (unheard, counted map[time.Duration]int) {
 	unheard, counted = map[time.Duration]int{}, map[time.Duration]int{}
 	for _, seen := range readings {
 		switch seen.figure {
-		case Unheard:
-			unheard[seen.at] = seen.value
+		case Unheard, Unanswered:
+			unheard[seen.at] += seen.value
 		case Watching, Behind, Queue:
 			counted[seen.at] += seen.value
 		}

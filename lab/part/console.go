@@ -11,7 +11,7 @@ import (
 // figuresIn returns the figures that an origin's console shows for this answer of /status.
 func figuresIn(status []byte) map[check.Figure]int {
 	var s struct {
-		Origin  struct{ Watching, Behind, Queue, Unheard int }
+		Origin  struct{ Watching, Behind, Queue, Unheard, Unanswered int }
 		Backup  *struct{ Acting bool }
 		Archive struct {
 			CaughtUp bool `json:"caught_up"`
@@ -33,6 +33,7 @@ func figuresIn(status []byte) map[check.Figure]int {
 		archived = a.Origin.Chunks + a.Origin.Files
 	}
 	return map[check.Figure]int{
-		check.Watching: s.Origin.Watching, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue, check.Unheard: s.Origin.Unheard, check.Archived: archived,
+		check.Watching: s.Origin.Watching, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue,
+		check.Unheard: s.Origin.Unheard, check.Unanswered: s.Origin.Unanswered, check.Archived: archived,
 	}
 }

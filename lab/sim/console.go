@@ -27,6 +27,7 @@ func (p *process) readConsole() {
 		h.sim.Console(origin)
 	}
 	if people := origin.People; people != nil {
+		saw(check.Unanswered, p.handshakes.Unanswered(p.now()))
 		saw(check.Unheard, int(origin.Caveats.Unheard))
 		watching, behind, queue = int(people.Watching), int(people.Behind), int(people.Queued)
 	}

@@ -86,7 +86,7 @@ func (p *process) onFlight(from netip.AddrPort, f *flight) {
 			p.carrier.answered(l, f)
 		}
 	case f.byTCP && p.host.noTCPIn:
-	case l == nil && f.step == 1 && !p.handshakes.Admits(p.now(), p.node.HandshakeRate(), programCores):
+	case l == nil && f.step == 1 && !p.handshakes.Admits(p.now(), from, p.node.HandshakeRate(), programCores):
 	default:
 		p.host.transmit(p, &wire.Packet{Addr: from, Msg: &flight{bytes: f.back, step: f.step, sentAt: f.sentAt}})
 		if l != nil && f.last && !l.open() {

@@ -12,6 +12,8 @@ type Audience struct {
 	Queue    int `json:"queue"`    // waiting to be admitted
 	// Unheard were counted lately and are not now. Each of the three figures may be too low by that many, unless they have left.
 	Unheard int `json:"unheard"`
+	// Unanswered are browsers that are calling faster than the origin can connect them. The figures may lack those too.
+	Unanswered int `json:"unanswered"`
 	// These are parts of Queue, for whom the spare slots are of no use.
 	QueueTooSlow    int `json:"queue_too_slow"`
 	QueueOutOfReach int `json:"queue_out_of_reach"`
@@ -37,7 +39,7 @@ func audienceOf(origin tree.Status) *Audience {
 	q, c := origin.Origin.Quality, origin.Origin.Caveats
 	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued),
-		Unheard: int(c.Unheard), QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
+		Unheard: int(c.Unheard), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
 	if admitted := a.Watching + a.Behind; admitted+a.Queue > a.QueueTooSlow && origin.Rate > 0 {

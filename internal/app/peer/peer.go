@@ -233,6 +233,7 @@ func (p *Peer) Status() (s Status) {
 			s.State, s.Lag, s.Unanswered, s.Parent, s.Standby, s.Depth, s.Slots = Resting, 0, 0, identity.ID{}, identity.ID{}, 0, 0
 		}
 	})
+	s.Origin.Caveats.Unanswered = p.carriers.Unanswered()
 	return s
 }
 

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"net/netip"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -15,13 +16,45 @@ const (
 	browserBytes = 1640
 	// browserBurst is the time whose handshakes may all come at once.
 	browserBurst = 500 * time.Millisecond
+	// maxRefused bounds the callers that are counted as unanswered.
+	maxRefused = 1 << 16
 )
 
 // Browsers limits the handshakes that a program starts with browsers. It reads no clock, so the simulator uses it too.
-type Browsers struct{ sent unit.Bucket }
+type Browsers struct {
+	sent unit.Bucket
+	// The callers that have been refused since the last sweep, and in the span before it.
+	refused, refusedBefore map[netip.AddrPort]bool
+	sweptAt                unit.Instant
+}
 
 // Admits counts one handshake, if it fits both the upload that handshakes may use and a computer with so many cores.
-func (b *Browsers) Admits(now unit.Instant, upload unit.Rate, cores int) bool {
+func (b *Browsers) Admits(now unit.Instant, from netip.AddrPort, upload unit.Rate, cores int) bool {
 	most := unit.RateOf(min(cores*browsersPerCore, MostBrowsers)*browserBytes, time.Second)
-	return upload > 0 && b.sent.Take(now, min(upload, most), browserBytes, browserBurst)
+	if upload > 0 && b.sent.Take(now, min(upload, most), browserBytes, browserBurst) {
+		return true
+	}
+	b.sweep(now)
+	if b.refused == nil {
+		b.refused = map[netip.AddrPort]bool{}
+	}
+	if len(b.refused) < maxRefused {
+		b.refused[from] = true
+	}
+	return false
+}
+
+// Unanswered returns how many browsers have been refused in about the last second.
+func (b *Browsers) Unanswered(now unit.Instant) int {
+	b.sweep(now)
+	return max(len(b.refused), len(b.refusedBefore))
+}
+
+func (b *Browsers) sweep(now unit.Instant) {
+	switch since := now.Sub(b.sweptAt); {
+	case since >= 2*time.Second:
+		b.refused, b.refusedBefore, b.sweptAt = nil, nil, now
+	case since >= time.Second:
+		b.refused, b.refusedBefore, b.sweptAt = nil, b.refused, now
+	}
 }

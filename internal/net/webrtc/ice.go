@@ -129,7 +129,14 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 // admits counts a handshake, if its host, the upload and the processor all have room for it.
 func (s *Server) admits(now time.Time, path datagram.Path) bool {
 	return s.hosts.Admits(now, path.Remote.Addr()) &&
-		s.handshakes.Admits(unit.Instant(now.Sub(s.started)), unit.Rate(s.handshakeRate.Load()), runtime.GOMAXPROCS(0))
+		s.handshakes.Admits(unit.Instant(now.Sub(s.started)), path.Remote, unit.Rate(s.handshakeRate.Load()), runtime.GOMAXPROCS(0))
+}
+
+// Unanswered returns how many browsers are calling, and have found no room for their handshake.
+func (s *Server) Unanswered() int {
+	s.ice.Lock()
+	defer s.ice.Unlock()
+	return s.handshakes.Unanswered(unit.Instant(time.Since(s.started)))
 }
 
 // tellAddress is the STUN server for browsers. Its answer is larger than the request, so it goes only to

@@ -12,6 +12,8 @@ import (
 type Caveats struct {
 	// Unheard is how many fewer are counted than in some second of the last fifteen. They may have left, or their counts may have been lost.
 	Unheard uint32
+	// Unanswered are browsers that the origin has had no room to connect, and so to count. The node's driver fills it in.
+	Unanswered int
 	// Stuck are those of the queue whom more room would not help.
 	wire.Stuck
 }

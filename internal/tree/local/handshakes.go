@@ -15,14 +15,19 @@ const (
 // Unlimited stands for an upload whose top is not known.
 const Unlimited = 100_000 * unit.Mbps
 
-// HandshakeRate returns the upload that handshakes with browsers may use.
-func (n *Node) HandshakeRate() unit.Rate {
-	upload, share := n.Uplink.Capacity(), handshakeShare
+// HandshakeRate returns the upload that handshakes with browsers may use. A sound line lets them delay the stream a little,
+// because a rush soon passes. One that has sagged could not make that up, so they get only what the stream leaves spare.
+func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
+	upload := n.Uplink.Capacity()
 	if upload == 0 || n.Uplink.Ample {
 		upload = n.Uplink.Capped(Unlimited)
 	}
-	if n.Uplink.Starved {
-		share = starvedHandshakeShare
+	rate := upload.Times(handshakeShare)
+	switch {
+	case n.Uplink.Starved:
+		rate = 0
+	case n.Uplink.Reduced():
+		rate = min(rate, spare-upload.Times(n.Limits.Reserve))
 	}
-	return max(upload.Times(share), tuning.StrangerFloor)
+	return max(rate, upload.Times(starvedHandshakeShare), tuning.StrangerFloor)
 }
