@@ -19,6 +19,11 @@ var smallerClaims = map[string]func(*scenario.Scenario) error{
 		s.Crowds[0].Count = 6 // the keepers
 		return err
 	},
+	// The squatters' questions must outnumber the origin's answers, so its upload is scaled too.
+	"squatters": func(s *scenario.Scenario) error {
+		s.Origin.UploadMbps = 9
+		return s.Scale(0.15)
+	},
 	// The limit on the origin's messages is a tenth of its upload, so both are scaled. Otherwise a small crowd could never reach it.
 	"stampede": func(s *scenario.Scenario) error {
 		s.Origin.UploadMbps = 6

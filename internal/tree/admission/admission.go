@@ -130,6 +130,15 @@ func (d *Desk) Round(now unit.Instant) {
 // Answer answers an Ask in full if the upload allows, and otherwise with a referral, or not at all.
 // Viewers in need have a budget of their own, so that no rush of joiners crowds them out.
 func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
+	if m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose >= wire.ToBeCounted {
+		return
+	}
+	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
+	nat.Describe(&q.asker, m.Self)
+	q.class = nat.ClassOf(&q.asker)
+	if d.Gate != nil && m.Purpose == wire.ToJoin {
+		q.joiner = d.Gate.recognise(now, from, m, q.class)
+	}
 	n := d.Node
 	budget, rate := &d.joiners, d.share()
 	if m.Purpose == wire.ToReattach {
@@ -137,21 +146,22 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	}
 	d.chargeLanes(now)
 	backlog, burst := budget.Backlog(now), budget.burstFor(now, from.Addr(), burstAt(rate))
+	if q.joiner.crowded { // many such hosts together would otherwise use up the answers, though none of them asks much
+		burst = burstAt(rate) / tuning.GreedyBurstPart
+	}
 	if d.owes(now, from.Addr(), m) {
 		budget, rate, backlog = &d.least, d.part(), 0
 	}
-	if backlog > 2*burst || m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose >= wire.ToBeCounted {
+	if backlog > 2*burst {
 		return
 	}
-	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
-	nat.Describe(&q.asker, m.Self)
-	q.class = nat.ClassOf(&q.asker)
 	w, whole := &wire.Welcome{Nonce: m.Nonce, Observed: from}, backlog <= burst && n.Rate != 0 && n.Position.Path != nil
+	repeats := false // the asker has just been given a permit
 	if d.Gate != nil && m.Purpose == wire.ToReattach && !d.Subtree.FeedsTooNarrow(now, m.Self.ID) {
-		q.repeats = !d.Gate.noteNeed(now, from.Addr(), q.class)
+		repeats = !d.Gate.noteNeed(now, from.Addr(), q.class)
 	}
 	if whole && m.Purpose != wire.ToLookAround {
-		q.answer(w)
+		q.answer(w, repeats)
 	}
 	if w.TellsEnd() {
 		w.End = n.Store.EndProof()
@@ -175,8 +185,7 @@ type question struct {
 	now         unit.Instant
 	ask         *wire.Ask
 	asker       wire.Contact
-	class       wire.ReachClass
-	repeats     bool // the asker has just been given a permit
+	joiner           // an entry peer knows only its class
 	emptyHanded bool // the desk has looked for a permit, and has none
 }
 
@@ -205,11 +214,11 @@ func (q *question) refer(w *wire.Welcome) {
 	}
 }
 
-func (q *question) answer(w *wire.Welcome) {
+func (q *question) answer(w *wire.Welcome, repeats bool) {
 	w.Verdict, w.Rate, w.Retry = wire.Admitted, q.Node.Rate, tuning.AskAgain
 	switch q.ask.Purpose {
 	case wire.ToReattach:
-		w.Offers, w.Bulletin = q.forNeed(), q.Node.Bulletins.Signed
+		w.Offers, w.Bulletin = q.forNeed(repeats), q.Node.Bulletins.Signed
 	case wire.ToHearNews:
 		w.Bulletin = q.Node.Bulletins.Signed
 	case wire.ToRestock:
@@ -236,12 +245,12 @@ func (q *question) restock() {
 
 func (q *question) answerJoiner(w *wire.Welcome) {
 	closed, admits := q.Node.Position.Short, true
-	var j joiner
+	j := q.joiner
 	if q.Gate != nil {
 		for _, tag := range q.ask.Failed {
 			q.Subtree.Pool.Failed(q.now, tag)
 		}
-		j = q.Gate.meet(q.now, w, q.ask, q.class)
+		q.Gate.greet(q.now, w, &j)
 		closed, admits = q.Gate.judge(q.now, q.Subtree.Pool.Stock(), j)
 	}
 	if served := nat.ServedBy(&q.asker); q.ask.Slots > 0 && served.Has(q.class) {

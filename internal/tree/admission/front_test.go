@@ -2,6 +2,7 @@ package admission
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,5 +147,35 @@ func TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers(t *testing.T) {
 	}
 	if queue[6].ask(g, now, 4) || !queue[7].ask(g, now, 4) {
 		t.Error("the last joiner from the crowded address is not behind the one from another")
+	}
+}
+
+// One slot comes free each second, and two joiners from new addresses come for it.
+func TestASchoolGetsItsTurnsWhereTheQueueAlwaysStands(t *testing.T) {
+	const school = 1
+	g := testGate()
+	g.classes[wire.OverIPv4].full = true
+	queue, now := queueUp(g, slices.Repeat([]int{school}, 100)...)
+	admitted := map[bool]int{}
+	for second := range 120 {
+		now = now.Add(time.Second)
+		g.classes[wire.OverIPv4].queue.round(now, time.Second)
+		queue = append(queue, &asker{host: 10 + 2*second, process: newProcess()}, &asker{host: 11 + 2*second, process: newProcess()})
+		permits, at := 1, now
+		queue = slices.DeleteFunc(queue, func(a *asker) bool {
+			at = at.Add(time.Microsecond)
+			if !a.ask(g, at, permits) {
+				return false
+			}
+			permits--
+			admitted[a.host == school]++
+			return true
+		})
+		for _, a := range queue {
+			a.ask(g, now.Add(time.Second-tuning.LeastQueueRetry), 0)
+		}
+	}
+	if admitted[true] < 30 || admitted[false] < 50 {
+		t.Errorf("of 120 places, the school got %d and the others %d", admitted[true], admitted[false])
 	}
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"math"
 	"net/netip"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
 
@@ -35,7 +35,7 @@ type Gate struct {
 	wanted     wire.ReachClasses // the classes that have viewers or joiners
 	needs      []need
 	spare      int
-	secret     []byte
+	tickets    *permit.Tickets
 	joinCounts joinCounts
 	lines      lineHolders
 	heard      heard
@@ -61,9 +61,9 @@ type need struct {
 
 // NewGate returns the gate of an origin with the given key and upload.
 func NewGate(now unit.Instant, key ed25519.PrivateKey, upload unit.Rate, values *tuning.Values) *Gate {
-	secret := sha256.Sum256(append([]byte("umbra ticket 1"), key.Seed()...))
+	secret := *permit.NewTickets(key)
 	retryRate := upload.Times(tuning.QueueShare*tuning.JoinerShare).Bytes(time.Second) / stampBytes
-	return &Gate{values: values, secret: secret[:], joinCounts: joinCounts{secret: secret}, heard: heard{secret: secret}, lines: lineHolders{secret: secret, since: now}, retryRate: max(1, retryRate)}
+	return &Gate{values: values, tickets: &secret, joinCounts: joinCounts{secret: secret}, heard: heard{secret: secret}, lines: lineHolders{secret: secret, since: now}, retryRate: max(1, retryRate)}
 }
 
 // Spare estimates how many more viewers without upload the tree can take, of the class that most are in.
@@ -142,6 +142,9 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		}
 		g.wanted |= class.Set()
 		low := 2*a.held - (forServer - below) + tuning.ShortMargin
+		if a.queue.all.crowded > 0 { // unless the class stays short, entry peers would give them the room that is kept for other hosts
+			low += a.queue.kept()
+		}
 		demand[class] += float64(2 * low)
 		if a.judge(now, stock[class], low, starved, totals); a.short {
 			p.Short |= class.Set()
@@ -179,23 +182,38 @@ type joiner struct {
 	waited  time.Duration // as its ticket shows
 }
 
-// meet checks a joiner's ticket, and gives it a new one.
-func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.ReachClass) joiner {
-	j, host := joiner{class: class}, w.Observed.Addr()
-	inFirstLine := g.honours(now, host, m.Ticket, false) // a joiner stays in its line, whatever this run has counted of its address
-	ticketed := inFirstLine || g.honours(now, host, m.Ticket, true)
+// rank orders the queue, earliest first. It is when the joiner began to wait, or far in the future for a crowded one.
+func (j joiner) rank(now unit.Instant) unit.Instant {
+	if j.crowded {
+		now += unit.Never / 2
+	}
+	return now.Add(-j.waited)
+}
+
+// recognise checks a joiner's ticket, and counts its join.
+func (g *Gate) recognise(now unit.Instant, from netip.AddrPort, m *wire.Ask, class wire.ReachClass) joiner {
+	j, host := joiner{class: class}, from.Addr()
+	uncrowded := g.honours(now, host, m.Ticket, false) // a joiner keeps its rank, whatever this run has counted of its address
+	ticketed := uncrowded || g.honours(now, host, m.Ticket, true)
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
-	seen := g.joinCounts.count(now, w.Observed, m.Process, !ticketed)
-	joins := seen.joins
-	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
-	if j.crowded = !inFirstLine && (ticketed || joins > tuning.ManyJoins); !ticketed && joins == 1 && seen.repeats == 0 {
+	seen := g.joinCounts.count(now, from, m.Process, !ticketed)
+	g.heard.note(now, host, uint16(min(seen.joins, tuning.ManyJoins)))
+	if !ticketed && seen.joins == 1 && seen.repeats == 0 {
 		g.classes[class].queue.newcomers++
 	}
-	w.Ticket = g.ticket(now, host, now.Add(-j.waited), j.crowded)
-	g.want(class, now.Add(tuning.NeedLasts))
+	j.crowded = !uncrowded && (ticketed || seen.joins > tuning.ManyJoins)
 	return j
+}
+
+// greet gives a joiner that gets a whole answer its new ticket.
+func (g *Gate) greet(now unit.Instant, w *wire.Welcome, j *joiner) {
+	if a := &g.classes[j.class]; a.full {
+		a.queue.raise(now, j)
+	}
+	w.Ticket = g.ticket(now, w.Observed.Addr(), now.Add(-j.waited), j.crowded)
+	g.want(j.class, now.Add(tuning.NeedLasts))
 }
 
 // judge returns the classes that have no permit to spare, and whether it is the turn of a joiner that brings no room.
@@ -214,7 +232,7 @@ func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (close
 			spare = min(spare, beyond)
 		}
 		if j.crowded && class != j.class && beyond > 0 { // the classes share most permits
-			others += min(g.classes[class].queue.first.all.count, beyond)
+			others += min(g.classes[class].queue.all.others, beyond)
 		}
 	}
 	spare -= others

@@ -27,6 +27,12 @@ func host(n int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(n >> 16), byte(n >> 8), byte(n)}), 7000)
 }
 
+func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.ReachClass) joiner {
+	j := g.recognise(now, w.Observed, m, class)
+	g.greet(now, w, &j)
+	return j
+}
+
 func (g *Gate) meetHost(now unit.Instant, n int, ticket wire.Ticket) joiner {
 	return g.meet(now, &wire.Welcome{Observed: host(n)}, &wire.Ask{Process: newProcess(), Ticket: ticket}, wire.OverIPv4)
 }
@@ -102,7 +108,7 @@ func TestACrowdedHostWaitsBehindOthersAndGetsWhatTheyLeave(t *testing.T) {
 		t.Errorf("admits the newcomer %v, the crowded host %v", g.admits(start, 4, newcomer), g.admits(start, 4, squatter))
 	}
 	now := start
-	for ; now < start.Add(2*tuning.DemandMemory); now = now.Add(tuning.QuickRound) {
+	for ; now < start.Add(time.Minute); now = now.Add(tuning.QuickRound) {
 		g.classes[wire.OverIPv4].queue.round(now, tuning.QuickRound)
 	}
 	if !g.admits(now, 4, squatter) {

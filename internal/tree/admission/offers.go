@@ -55,12 +55,12 @@ func (q *question) forRelay(closed wire.ReachClasses) []wire.Offer {
 }
 
 // forNeed names the origin itself if it can help, free slots, relays with emergency headroom, and last the places of leaves.
-func (q *question) forNeed() []wire.Offer {
+func (q *question) forNeed(repeats bool) []wire.Offer {
 	var offers []wire.Offer
 	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && len(q.Gate.needs) < maxNeeds/4 && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
 		offers = append(offers, self)
 	}
-	if !q.repeats {
+	if !repeats {
 		offers = q.take(offers, 0, true)
 	}
 	offers = q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return p.Room > 0 })
