@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/tuning"
+)
+
+// Account is one tree node's leases in a ledger. They all have the same cost.
+type Account struct {
+	Ledger *Ledger
+	// Cost is the least that keeps one child at the stream's pace. The node sets it, and all its leases follow.
+	Cost unit.Rate
+	// Slots is how many children the node takes for good, with its margins. The node sets it.
+	// When it falls below what it was at a grant, the upload has really gone.
+	Slots int
+	// Shortages counts the evictions.
+	Shortages int
+
+	leases int
+}
+
+// Open adds an account to the ledger.
+func (b *Ledger) Open() *Account {
+	a := &Account{Ledger: b}
+	b.accounts = append(b.accounts, a)
+	return a
+}
+
+// Terms say where the room for a new lease comes from.
+type Terms uint8
+
+// With the terms from Adopting on, another child holds the room. Both are fed, on the overdraft, until the holder has moved.
+const (
+	Refused    Terms = iota
+	InBudget         // the room is free
+	OnCredit         // the leaves lend their time
+	Adopting         // the holder moves below the new child
+	Exchanging       // the holder moves to the new child's old place, or below it
+	Pressing         // the holder has a lower rank, and must search
+	Reclaiming       // the same, because the room was the new child's own
+)
+
+// Grant enters a lease. The holder is nil unless the terms need one.
+func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, holder *Lease) {
+	switch {
+	case rank.Claim == Joining && terms == Adopting:
+		l.state = OnTrial
+	case rank.Claim == Joining:
+		rank.Claim = Plain
+	case rank.Claim == Plain && terms == OnCredit:
+		rank.Claim = Borrowed
+	}
+	l.account, l.rank, l.terms, l.since, l.fitted = a, rank, terms, now, a.Slots
+	a.Ledger.leases = append(a.Ledger.leases, l)
+	a.leases++
+	switch terms {
+	case Adopting, Exchanging:
+		l.predecessor, holder.successor = holder, l
+		holder.enter(now, Promised)
+	case Reclaiming:
+		holder.rank.Claim = Owed
+		holder.Press(now)
+	case Pressing:
+		holder.Press(now)
+	}
+}
+
+// Beside returns what the ledger's other accounts draw, and how many leases they have. It may be called on a nil Account.
+func (a *Account) Beside() (rate unit.Rate, leases int) {
+	if a == nil {
+		return 0, 0
+	}
+	for _, other := range a.Ledger.accounts {
+		if other != a {
+			rate, leases = rate+other.Cost*unit.Rate(other.leases), leases+other.leases
+		}
+	}
+	return rate, leases
+}
+
+// Booked returns how many of the account's leases count against the budget.
+func (a *Account) Booked() (count int) {
+	for _, l := range a.Ledger.leases {
+		if l.account == a && l.booked() {
+			count++
+		}
+	}
+	return count
+}
+
+// MayLend reports whether the leaves have the credit for one more child, which has the given time in hand.
+// They have none while a child has been told that it cannot stay.
+func (a *Account) MayLend(rank Rank, inHand time.Duration) bool {
+	b := a.Ledger
+	if b.lowest(func(l *Lease) bool { return l.MustGo() && !l.Silent }) != nil {
+		return false
+	}
+	sum, loan := b.sum(), &Lease{account: a, rank: rank, InHand: inHand}
+	sum.add(loan)
+	return sum.lasts(b.Budget, tuning.LoanLasts)
+}

@@ -1,0 +1,183 @@
+// Package ledger decides who gets a peer's upload. Each child holds one Lease, which has a cost, a State and a Rank.
+//
+// These hold after each call of Settle:
+//
+//   - The booked leases fit the budget, or the leaves have the time in hand to bear the rest while one child moves.
+//   - A child is evicted only if the upload has gone, or if it has searched for another parent in vain while it was fed in full.
+//   - No evicted child outranked one that kept its room. A joiner outranks no viewer.
+//
+// The overdraft feeds the children that are on their way out while their room is already another's.
+//
+// A Ledger is one budget. Tree nodes that share an uplink each open an Account in it, with their own cost.
+// Another budget, such as a local network's, is another Ledger. The package has no I/O and no clock, and is not safe for concurrent use.
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/tuning"
+)
+
+// Budget is what the leases must fit.
+type Budget struct {
+	Rate unit.Rate
+	// Least leases fit whatever they cost, and over Most never do.
+	Least, Most int
+	// Unsure says that Rate may soon prove too low, so the upload does not count as gone.
+	Unsure bool
+}
+
+// Ledger holds the leases on one budget. The zero value is ready.
+type Ledger struct {
+	Budget Budget
+
+	accounts []*Account
+	leases   []*Lease
+}
+
+// Overdraft returns what is fed in full beside the booked leases.
+func (b *Ledger) Overdraft() (rate unit.Rate) {
+	for _, l := range b.leases {
+		if l.fed() && !l.booked() {
+			rate += l.Cost()
+		}
+	}
+	return rate
+}
+
+// Fits reports whether all the booked leases may stay.
+func (b *Ledger) Fits() bool { return b.sum().lasts(b.Budget, tuning.MoveTime) }
+
+// Settle lets children stay for whom there is room again, and makes the lowest ranks go until the rest fit.
+// Each node then tells those of its own children that must go.
+func (b *Ledger) Settle(now unit.Instant) {
+	b.review(now)
+	b.reprieve(now)
+	gone := b.uploadHasGone()
+	for !b.Fits() {
+		switch l := b.nextToGo(gone); {
+		case l.rank.Claim == Joining || !gone && !l.searched(now):
+			l.Press(now)
+		default:
+			l.Evict(now)
+		}
+	}
+}
+
+// review ends the invitations and searches that have had their time, and the loans that are no longer needed.
+func (b *Ledger) review(now unit.Instant) {
+	for _, l := range b.leases {
+		if l.rank.Claim == Borrowed && l.account.leases <= l.account.Slots {
+			l.rank.Claim = Plain
+		}
+		if l.state == Pressed && l.Left(now) <= 0 {
+			l.searchedAt = now
+		}
+		switch {
+		case l.Left(now) > 0:
+		case l.state == Pressed && l.rank.Claim == Joining:
+			if l.rank.Size > 1 && !l.Silent { // viewers have come to depend on it, so its going is a shortage
+				l.Evict(now)
+			}
+		case l.state == Pressed, l.state == Invited && l.successor == nil:
+			l.Keep() // it is ranked afresh against its siblings
+		}
+	}
+}
+
+// reprieve lets those that must go stay, highest first, while the budget feeds them without credit.
+// One that has found no place also stays if it has come to outweigh a sibling, which then goes instead.
+func (b *Ledger) reprieve(now unit.Instant) {
+	mayStay := func(l *Lease) bool { return l.MustGo() && !l.Silent && (l.rank.Claim != Joining || l.rank.Size > 1) }
+	for {
+		sum := b.sum()
+		l := b.highest(func(l *Lease) bool {
+			return mayStay(l) && load{count: sum.count + 1, cost: sum.cost + l.Cost()}.within(b.Budget)
+		})
+		if l == nil {
+			break
+		}
+		l.Keep()
+	}
+	l := b.highest(mayStay)
+	if l == nil || l.Left(now) > 0 {
+		return
+	}
+	if low := b.lowest((*Lease).Stays); low != nil && low.predecessor == nil && l.rank.Outweighs(low.rank) {
+		l.Keep()
+	}
+}
+
+// nextToGo returns the lease with the lowest rank. When the upload has gone, those on the overdraft count too, because they are fed from it.
+func (b *Ledger) nextToGo(gone bool) *Lease {
+	viewer := b.lowest(func(l *Lease) bool { return l.rank.Claim != Joining && (l.booked() || gone && l.fed()) })
+	// A trial takes only its predecessor's room, so ending it would not save a leaf. It is also that leaf's best hope of a place.
+	if viewer != nil && viewer.rank.Size <= 1 {
+		return viewer
+	}
+	return cmp.Or(b.lowest(func(l *Lease) bool { return l.rank.Claim == Joining && l.booked() }), viewer)
+}
+
+// uploadHasGone reports whether a node has fewer slots than when it took one of its children.
+func (b *Ledger) uploadHasGone() bool {
+	return !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account.Slots < l.fitted })
+}
+
+func (b *Ledger) highest(match func(*Lease) bool) *Lease { return b.pick(1, match) }
+func (b *Ledger) lowest(match func(*Lease) bool) *Lease  { return b.pick(-1, match) }
+
+// pick returns the highest lease that matches if sign is 1, and the lowest if it is -1. It returns nil if none matches.
+func (b *Ledger) pick(sign int, match func(*Lease) bool) (best *Lease) {
+	for _, l := range b.leases {
+		if match(l) && (best == nil || Compare(l, best) == sign) {
+			best = l
+		}
+	}
+	return best
+}
+
+// Compare orders leases by rank. Of two with the same rank, the newer is the lower.
+func Compare(a, b *Lease) int { return cmp.Or(a.rank.Compare(b.rank), cmp.Compare(b.since, a.since)) }
+
+// load sums up leases.
+//
+// A viewer may be several seconds late without losing a chunk, and a late leaf delays nobody else. So when the booked leases cost
+// more than the budget, the leaves take turns at what the other children leave, and fall behind together. That is the credit.
+type load struct {
+	count  int
+	cost   unit.Rate
+	leaves unit.Rate // what the leaves cost
+	inHand int       // the bytes by which they may fall behind
+}
+
+func (b *Ledger) sum() (sum load) {
+	for _, l := range b.leases {
+		sum.add(l)
+	}
+	return sum
+}
+
+func (s *load) add(l *Lease) {
+	if l.booked() {
+		s.count, s.cost = s.count+1, s.cost+l.Cost()
+	}
+	if !l.MustGo() && !l.Silent && l.rank.Leaf() {
+		s.leaves, s.inHand = s.leaves+l.Cost(), s.inHand+l.Cost().Bytes(max(0, l.InHand))
+	}
+}
+
+func (s load) within(b Budget) bool {
+	return s.count <= b.Least || s.count <= b.Most && s.cost <= b.Rate
+}
+
+// lasts reports whether the budget and the credit feed the load for the given time. A budget that feeds no child in full gives no credit.
+func (s load) lasts(b Budget, d time.Duration) bool {
+	if s.within(b) {
+		return true
+	}
+	short := s.cost - b.Rate
+	return s.count <= b.Most && s.cost <= b.Rate*unit.Rate(s.count) && short <= s.leaves.Times(tuning.MostLent) && short.Bytes(d) <= s.inHand
+}

@@ -1,0 +1,217 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/tuning"
+)
+
+const start = unit.Instant(time.Hour)
+
+// uplink returns a ledger with an account for the full picture, and one for the small picture.
+func uplink(rate unit.Rate) (b *Ledger, full, small *Account) {
+	b = new(Ledger)
+	full, small = b.Open(), b.Open()
+	full.Cost, small.Cost = 2*unit.Mbps, 300*unit.Kbps
+	b.setRate(rate)
+	return b, full, small
+}
+
+func (b *Ledger) setRate(rate unit.Rate) {
+	b.Budget = Budget{Rate: rate, Most: 100}
+	for _, a := range b.accounts {
+		a.Slots = int(rate / a.Cost)
+	}
+}
+
+func (a *Account) grant(now unit.Instant, rank Rank) *Lease {
+	l := &Lease{MoveTime: tuning.MoveTime}
+	a.Grant(now, l, rank, InBudget, nil)
+	return l
+}
+
+// adopt grants a lease in a holder's place.
+func adopt(now unit.Instant, holder *Lease, rank Rank) *Lease {
+	l := &Lease{MoveTime: tuning.MoveTime}
+	holder.account.Grant(now, l, rank, Adopting, holder)
+	return l
+}
+
+func viewer(size int, age time.Duration) Rank { return Rank{Claim: Plain, Size: size, Age: age} }
+
+func expect(t *testing.T, leases []*Lease, want ...State) {
+	t.Helper()
+	var got []State
+	for _, l := range leases {
+		got = append(got, l.State())
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the leases are %v, want %v", got, want)
+	}
+}
+
+func TestAChildSearchesBeforeItIsEvictedForAnOrphan(t *testing.T) {
+	b, a, _ := uplink(4 * unit.Mbps)
+	leases := []*Lease{a.grant(start, viewer(1, time.Hour)), a.grant(start, viewer(1, time.Minute)), a.grant(start, viewer(9, 0))}
+	b.Settle(start)
+	b.Settle(start.Add(tuning.MoveTime - 1))
+	expect(t, leases, Held, Pressed, Held)
+	b.Settle(start.Add(tuning.MoveTime))
+	expect(t, leases, Held, Evicted, Held)
+	if a.Shortages != 1 {
+		t.Errorf("%d shortages are reported", a.Shortages)
+	}
+	leases[0].End()
+	b.Settle(start.Add(time.Minute))
+	expect(t, leases[1:], Held, Held)
+}
+
+func TestAChildThatWasNeverToldOfItsSuccessorGoesBeforeALargerBranch(t *testing.T) {
+	b, a, _ := uplink(4 * unit.Mbps)
+	leases := []*Lease{a.grant(start, viewer(1, time.Hour)), a.grant(start, viewer(2, 0))}
+	leases = append(leases, adopt(start, leases[0], viewer(5, 0)))
+	b.setRate(2 * unit.Mbps)
+	b.Settle(start)
+	expect(t, leases, Evicted, Evicted, Held)
+}
+
+func TestAJoinerPlaysOnlyOnceItsPredecessorHasMoved(t *testing.T) {
+	b, a, _ := uplink(2 * unit.Mbps)
+	holder := a.grant(start, viewer(1, 0))
+	joiner := adopt(start, holder, Rank{Claim: Joining, Size: 1, Slots: 8})
+	holder.Invite(start)
+	b.Settle(start)
+	expect(t, b.leases, Invited, OnTrial)
+	if b.Overdraft() != a.Cost || joiner.WaitsInVain(start) || !joiner.WaitsInVain(start.Add(tuning.MoveTime)) {
+		t.Errorf("the overdraft is %v, or does not last for the time to move", b.Overdraft())
+	}
+	holder.End()
+	expect(t, b.leases, Held)
+}
+
+func TestAPlaceThatWasWonWithRoomIsOwedWhileThatRoomIsGone(t *testing.T) {
+	_, a, _ := uplink(2 * unit.Mbps)
+	holder := a.grant(start, viewer(1, 0))
+	joiner := adopt(start, holder, Rank{Claim: Joining, Size: 1, Slots: 8})
+	holder.End()
+	orphan := Rank{Claim: Borrowed, Size: 1}
+	joiner.Rerank(3, 0, time.Hour, true)
+	if joiner.Rank().Compare(orphan) >= 0 {
+		t.Errorf("with no slots, its rank is %+v", joiner.Rank())
+	}
+	joiner.Rerank(1, 2, time.Hour, false)
+	if joiner.Rank().Compare(orphan) <= 0 {
+		t.Errorf("with slots again, its rank is %+v", joiner.Rank())
+	}
+}
+
+func TestTwoNodesDrawOnOneBudgetAtTheirOwnCosts(t *testing.T) {
+	b, full, small := uplink(5 * unit.Mbps)
+	full.grant(start, viewer(4, 0))
+	full.grant(start, viewer(2, 0))
+	for _, size := range []int{1, 3, 9} {
+		small.grant(start, viewer(size, 0))
+	}
+	if rate, leases := full.Beside(); rate != 900*unit.Kbps || leases != 3 {
+		t.Errorf("the other node draws %v for %d", rate, leases)
+	}
+	b.setRate(4600 * unit.Kbps)
+	b.Settle(start)
+	expect(t, b.leases, Held, Held, Evicted, Held, Held)
+	b.setRate(3 * unit.Mbps)
+	b.Settle(start)
+	b.Settle(start)
+	expect(t, b.leases, Held, Evicted, Held, Held, Held)
+}
+
+func TestLeavesLendOnlyTheTimeThatTheyHave(t *testing.T) {
+	_, a, _ := uplink(7 * unit.Mbps)
+	for range 3 {
+		a.grant(start, viewer(1, 0)).InHand = time.Second
+	}
+	if a.MayLend(viewer(1, 0), 0) || !a.MayLend(viewer(1, 0), time.Second) {
+		t.Error("half a stream for 8 s does not take 4 s of credit")
+	}
+}
+
+func TestSettleKeepsItsInvariants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b, _, _ := uplink(10 * unit.Mbps)
+		now, pressedAt, searched := start, map[*Lease]unit.Instant{}, map[*Lease]bool{}
+		some := func(t *rapid.T) *Lease {
+			if len(b.leases) == 0 {
+				t.Skip()
+			}
+			return b.leases[rapid.IntRange(0, len(b.leases)-1).Draw(t, "lease")]
+		}
+		count := rapid.IntRange(0, 4)
+		t.Repeat(map[string]func(*rapid.T){
+			"grant": func(t *rapid.T) {
+				l := b.accounts[count.Draw(t, "account")%2].grant(now, viewer(count.Draw(t, "size"), 0))
+				l.InHand = time.Duration(count.Draw(t, "in hand")) * time.Second
+			},
+			"try": func(t *rapid.T) {
+				if holder := some(t); holder.state == Held && holder.predecessor == nil {
+					adopt(now, holder, Rank{Claim: Joining, Slots: 2})
+				}
+			},
+			"invite": func(t *rapid.T) { some(t).Invite(now) },
+			"rerank": func(t *rapid.T) {
+				some(t).Rerank(1+count.Draw(t, "size"), count.Draw(t, "slots"), 0, count.Draw(t, "room") == 0)
+			},
+			"silence": func(t *rapid.T) { some(t).Silent = rapid.Bool().Draw(t, "silent") },
+			"end":     func(t *rapid.T) { some(t).End() },
+			"budget":  func(t *rapid.T) { b.setRate(unit.Rate(count.Draw(t, "rate")) * 2500 * unit.Kbps) },
+			"": func(t *rapid.T) {
+				now = now.Add(time.Duration(count.Draw(t, "pause")) * time.Second / 2)
+				before := map[*Lease]State{}
+				for _, l := range b.leases {
+					before[l] = l.state
+					searched[l] = searched[l] || l.state == Pressed && now.Sub(pressedAt[l]) >= tuning.MoveTime
+				}
+				b.Settle(now)
+				checkFit(t, b)
+				for _, l := range b.leases {
+					switch {
+					case l.state == before[l]:
+					case l.state == Pressed:
+						pressedAt[l] = now
+					case l.state == Evicted:
+						checkEviction(t, b, l, searched[l])
+					}
+				}
+			},
+		})
+	})
+}
+
+func checkFit(t *rapid.T, b *Ledger) {
+	var cost, credit unit.Rate
+	for _, l := range b.leases {
+		if l.Stays() {
+			cost += l.Cost()
+		}
+		if !l.MustGo() && l.rank.Leaf() {
+			credit += l.Cost().Times(tuning.MostLent)
+		}
+	}
+	if cost > b.Budget.Rate+credit {
+		t.Fatalf("the leases cost %v, with a budget of %v and a credit of at most %v", cost, b.Budget.Rate, credit)
+	}
+}
+
+func checkEviction(t *rapid.T, b *Ledger, l *Lease, searched bool) {
+	if !searched && b.Budget.Rate == 10*unit.Mbps {
+		t.Fatal("a child is evicted before it has searched, though the upload is whole")
+	}
+	for _, kept := range b.leases {
+		if kept.state == Held && !kept.Silent && kept.rank.Compare(l.rank) < 0 {
+			t.Fatalf("%+v is evicted, and %+v stays", l.rank, kept.rank)
+		}
+	}
+}
