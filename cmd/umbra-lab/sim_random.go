@@ -34,10 +34,10 @@ func (fs findings) add(seed uint64, v report.Violation) {
 }
 
 // write counts each kind, and gives the commands that replay the first few schedules.
-func (fs findings) write(out io.Writer, remark, replay string, most uint) {
+func (fs findings) write(out io.Writer, replay string, most uint) {
 	for _, kind := range slices.Sorted(maps.Keys(fs)) {
 		list := slices.SortedFunc(slices.Values(fs[kind]), func(a, b finding) int { return cmp.Compare(a.seed, b.seed) })
-		fmt.Fprintf(out, "%s: %d runs%s\n", kind, len(list), remark)
+		fmt.Fprintf(out, "%s: %d runs\n", kind, len(list))
 		for _, f := range list[:min(uint(len(list)), most)] {
 			fmt.Fprintf(out, "  %s %d  # %s\n", replay, f.seed, f.Violation)
 		}
@@ -98,7 +98,7 @@ func newRandomCommand() *cobra.Command {
 		if *runs < 1 {
 			return errors.New("--runs must be 1 or more")
 		}
-		failures, breaches := findings{}, findings{}
+		failures := findings{}
 		var failed int
 		var totals sim.Totals
 		var wrongFigures []string
@@ -109,9 +109,6 @@ func newRandomCommand() *cobra.Command {
 					wrongFigures = append(wrongFigures, fmt.Sprintf("  seed %5d, %s: %s\n", o.Report.Seed, name, f))
 				}
 			}
-			for _, b := range o.Report.Breaches {
-				breaches.add(o.Report.Seed, b.First)
-			}
 			if o.Report.ViolationCount > 0 {
 				failed++
 				failures.add(o.Report.Seed, o.Report.Violations[0])
@@ -121,8 +118,7 @@ func newRandomCommand() *cobra.Command {
 			return err
 		}
 		out := cmd.OutOrStdout()
-		failures.write(out, "", schedules.replayCommand(), *shown)
-		breaches.write(out, ", which fails none", schedules.replayCommand(), *shown)
+		failures.write(out, schedules.replayCommand(), *shown)
 		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
 			list := wrongFigures[:min(len(wrongFigures), int(*shown))]
 			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(list, ""))

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/admission"
 	"umbra/internal/tree/downstream"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/notes"
 	"umbra/internal/tree/permit"
@@ -43,6 +45,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
 	}
+	n.Account = cmp.Or(cfg.Ledger, new(ledger.Ledger)).Open()
 	n.Uplink.Limit = cfg.MaxUpload
 	n.Uplink.Declare(cfg.Upload)
 	n.Conns = conn.Table{
@@ -119,7 +122,8 @@ func (r *relay) Worked(busy, span time.Duration) {
 	const anyComputerFeeds = 64
 	n := &r.node
 	slot := tuning.Feed(n.Rate, n.Tuning.SafeCost).Times(1 / (1 - n.Limits.Reserve))
-	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot * unit.Rate(r.down.Children.Len()), Least: slot * anyComputerFeeds})
+	beside, _ := n.Account.Beside()
+	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot*unit.Rate(r.down.Children.Len()) + beside, Least: slot * anyComputerFeeds})
 }
 
 // Charge implements Node.

@@ -16,6 +16,7 @@ import (
 	"umbra/internal/tree/admission"
 	"umbra/internal/tree/census"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
 
@@ -71,6 +72,7 @@ func newRoot(now unit.Instant, cfg OriginConfig, env Env, r *relay, signer chunk
 		o.census.Restarted(now)
 		o.down.Children.Restarted(now, n.Position.Audience)
 	}
+	o.down.Children.IssueTickets(permit.NewTickets(cfg.Key))
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
 	return o

@@ -87,7 +87,7 @@ func (r *relay) status() Status {
 	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open
 		s.Reach = wire.Cone
 	}
-	s.Counters.SentBytes = n.Conns.SentBytes
+	s.Counters.SentBytes, s.Counters.Shortages = n.Conns.SentBytes, n.Account.Shortages
 	if tip := n.Store.Tip(); tip != nil {
 		s.SignedAt = tip.Time
 	}

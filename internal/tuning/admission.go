@@ -89,27 +89,20 @@ const (
 	TurnLasts    = 10 * time.Second
 	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
 	EndedRetry = 10 * time.Second
-	// The wait that a joiner is told comes from the pace of admissions over about PaceMemory.
+	// The wait that a joiner is told comes from the pace of admissions over about PaceMemory. So does the room that is kept for new addresses.
 	PaceMemory = 10 * time.Second
-	// After ManyJoins joins from an address, its further joiners wait behind the others.
+	// After ManyJoins joins from an address, its further joiners rank below the others.
 	ManyJoins = 4
 	// A repeated first question is no join. That it is one is only the joiner's word, so only FreeRepeats in a row are believed.
 	FreeRepeats = 7
-	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.
-	DemandMemory        = 2 * time.Minute
-	MostKeptFromCrowded = 8
-	// Once one has waited for KeptFromCrowdedFor, nobody else has wanted those slots, and it may have one.
-	KeptFromCrowdedFor = 10 * time.Second
 	// The count of joins from each address halves every JoinCountHalfLife.
 	JoinCountHalfLife = 5 * time.Minute
 )
 
 // Trials: a joiner that brings room is fed beside the child whose place it takes, until that child has moved.
 const (
-	// A trial fails at the latest after TrialLimit, which is the time to get the stream and the time to move.
-	TrialLimit = 2 * MoveTime
 	// A joiner leaves a parent that has held it for LongestHold, which allows for its parent's trial and then its own on slow lines.
-	LongestHold = 3 * TrialLimit
+	LongestHold = 3 * (SettleTime + MoveTime)
 	// After a failed one, a relay begins no other until its children are within CloseEnough of it again, or for MostTrialRest.
 	MostTrialRest = 30 * time.Second
 	// The joiner says that it brings no room for FirstTrialRetry, and for longer after each further failure, up to LastTrialRetry.
@@ -125,4 +118,6 @@ const (
 	FirstReturn = 2 * FirstRetry
 	// A viewer that comes later than that, but within LateReturn, takes the place of a leaf that has joined since.
 	LateReturn = time.Minute
+	// It must show a ticket which proves that the origin fed it at most TicketLife before it came back.
+	TicketLife = 15 * time.Minute
 )

@@ -30,9 +30,8 @@ const (
 	LateChild        = 2200 * time.Millisecond
 	LateChildLingers = 5 * time.Second
 	LateChildAfter   = time.Second
-	// A child can be late for ever. So after LateChildKeepsAll only the last LateChildSlots are kept, and none if its own line cannot carry the stream.
+	// A child can be late for ever. So the slots are kept for at most LateChildKeepsAll, and not at all if its own line cannot carry the stream.
 	LateChildKeepsAll = 20 * time.Second
-	LateChildSlots    = 2
 )
 
 // A relay that restarts, and has missed at most ResumeWithin chunks, gets those of the last ResumeBack. More would leave the regrown tree too late.

@@ -64,24 +64,8 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 	c.Archive.report(r, totals)
 	c.judgeOffAir(viewers)
 	c.Console.judge(r, viewers)
-	c.reportBreaches(r)
 	c.reportViolations(r)
 	return r
-}
-
-func (c *Checker) reportBreaches(r *report.Report) {
-	var all []report.Violation
-	for _, p := range c.procs {
-		all = append(all, p.breaches...)
-	}
-	slices.SortStableFunc(all, func(a, b report.Violation) int { return cmp.Compare(a.AtS, b.AtS) })
-	for _, v := range all {
-		i := slices.IndexFunc(r.Breaches, func(b report.Breach) bool { return b.First.Kind == v.Kind })
-		if i < 0 {
-			i, r.Breaches = len(r.Breaches), append(r.Breaches, report.Breach{First: v})
-		}
-		r.Breaches[i].Count++
-	}
 }
 
 func (c *Checker) reportViolations(r *report.Report) {

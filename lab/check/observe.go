@@ -18,8 +18,7 @@ const (
 	SawParent                // /status named Parent, or NoProc; repeats are free
 	SawRefusals              // the process's own count of refusals so far: Size
 	SawExit                  // the process ended by itself; State says how
-	SawBreach                // the process broke a Rule of package invariant; State says how
-	SawViolation             // the same, for a rule that fails the run
+	SawViolation             // the process broke a Rule of package invariant; State says how
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -64,7 +63,6 @@ type record struct {
 	misreported int           // seconds on end in which too little came from the named parent
 	judgedAt    time.Duration // the end of the last second in which its stream was judged
 	played      int64         // bytes, from measure_from_s
-	breaches    []report.Violation
 }
 
 // track is what was seen of one picture at one process.
@@ -155,8 +153,6 @@ func (c *Checker) Observe(o Observation) {
 		t.attach(o.At, o.Parent)
 	case SawRefusals:
 		p.refusals = o.Size
-	case SawBreach:
-		p.breaches = append(p.breaches, violation(o.Rule, p.id, o.At, "%s", o.State))
 	case SawViolation:
 		p.violate(o.Rule, o.At, "%s", o.State)
 	case SawExit:

@@ -66,6 +66,20 @@ func (r *relay) wait(d time.Duration) {
 	}
 }
 
+// press tells a child in each round to search for another parent.
+func (r *relay) press(lane wire.ConnID, d time.Duration) {
+	for end := r.now.Add(d); r.now < end; {
+		r.send(lane, &wire.Leave{Search: true})
+		r.wait(tuning.SlowRound)
+	}
+}
+
+// sendAway evicts a child, and reports the shortage.
+func (r *relay) sendAway(lane wire.ConnID) {
+	r.status.Counters.Shortages++
+	r.send(lane, &wire.Leave{Urgent: true})
+}
+
 func (r *relay) grant(lane wire.ConnID, m wire.Attach, swap bool) {
 	m.Self.ID, m.Rank.Size = peer(lane), max(1, m.Rank.Size)
 	r.receive(lane, &m)
@@ -174,12 +188,36 @@ var stories = []struct {
 	{"it sends a child away with its upload whole", SentAway, func(r *relay, broken bool) {
 		r.fill(4)
 		r.setUpload(choose(broken, 7*unit.Mbps, r.status.Upload))
+		r.sendAway(1)
+	}},
+	{"it does so and names a place that the child has not taken yet", SentAway, func(r *relay, broken bool) {
+		r.fill(4)
+		r.status.Counters.Shortages++
+		r.send(4, &wire.Leave{Urgent: broken, Offers: []wire.Offer{{}}})
+	}},
+	{"it reports no shortage when its upload has gone", SentAway, func(r *relay, broken bool) {
+		r.fill(4)
+		r.setUpload(7 * unit.Mbps)
+		r.status.Counters.Shortages = choose(broken, 1, 0)
 		r.send(1, &wire.Leave{Urgent: true})
+	}},
+	{"it sends a child away for an orphan before the child has searched", SentAway, func(r *relay, broken bool) {
+		r.fill(4)
+		r.press(1, time.Second)
+		r.grant(5, wire.Attach{Intent: wire.Need, Rank: wire.Rank{Size: 9}}, false)
+		r.press(1, choose(broken, tuning.MoveTime, time.Second))
+		r.sendAway(1)
+	}},
+	{"it sends a child that has searched away for a climber", SentAway, func(r *relay, broken bool) {
+		r.fill(4)
+		r.grant(5, wire.Attach{Intent: choose(broken, wire.Need, wire.Climb), Rank: wire.Rank{Size: 9}}, true)
+		r.press(1, tuning.MoveTime)
+		r.sendAway(1)
 	}},
 	{"it sends its largest subtree away", WrongOrder, func(r *relay, broken bool) {
 		r.fill(4)
 		r.setUpload(7 * unit.Mbps)
-		r.send(choose[wire.ConnID](broken, 1, 4), &wire.Leave{Urgent: true})
+		r.sendAway(choose[wire.ConnID](broken, 1, 4))
 	}},
 	{"it closes a child's lane, and is not quitting", CutOff, func(r *relay, broken bool) {
 		if r.fill(1); !broken {

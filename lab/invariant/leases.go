@@ -2,6 +2,7 @@ package invariant
 
 import (
 	"maps"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
@@ -12,6 +13,9 @@ import (
 
 // moveLasts is the longest that a move may be under way: the newcomer settles, and then the other child finds a place.
 const moveLasts = tuning.SettleTime + tuning.MoveTime
+
+// searchCounts is for how long a search that found nothing shows that a child has no other place.
+const searchCounts = 20 * time.Second
 
 // lease is a slot that the relay has given to a child.
 type lease struct {
@@ -24,19 +28,30 @@ type lease struct {
 	settled    bool         // it has sent a summary, so it has chosen this parent
 	trial      bool         // it was taken beyond the slots, for another child's place
 	displaced  bool         // and that child has been told
-	borrowed   bool         // it was taken beyond the slots, on credit
+	joined     bool         // it came as a joiner
+	sentAway   bool         // it has been, at least once
 	successor  *lease       // the child on trial for its place
 	askedAt    unit.Instant // when it was last asked to move
 	urgentAt   unit.Instant // when it was last told that the upload does not feed it
-	givenPlace bool         // it was then told of somewhere to go
+	searchFrom unit.Instant // when it was last told to begin a search, or zero
+	searchedAt unit.Instant // when that was last repeated
 }
 
 func (l *lease) urgent(now unit.Instant) bool {
 	return l.urgentAt != 0 && now.Sub(l.urgentAt) < lookEvery // the relay repeats it in each round
 }
 
+func (l *lease) searching(now unit.Instant) bool {
+	return l.searchedAt != 0 && now.Sub(l.searchedAt) < lookEvery
+}
+
+// searched reports whether the child has lately had the full time to find another parent.
+func (l *lease) searched(now unit.Instant) bool {
+	return l.searchFrom != 0 && l.searchedAt.Sub(l.searchFrom) >= tuning.MoveTime-lookEvery && now.Sub(l.searchFrom) >= tuning.MoveTime && now.Sub(l.searchedAt) < searchCounts
+}
+
 func (l *lease) leaving(now unit.Instant) bool {
-	return l.urgent(now) || l.askedAt != 0 && now.Sub(l.askedAt) < moveLasts
+	return l.urgent(now) || l.searching(now) || l.askedAt != 0 && now.Sub(l.askedAt) < moveLasts
 }
 
 // alive reports whether the relay has no reason to think that the child has failed.
@@ -75,7 +90,12 @@ func (ls leases) onLeave(now unit.Instant, lane wire.ConnID, m *wire.Leave, repo
 	case l == nil:
 	case m.Urgent:
 		dismissed = !l.urgent(now)
-		l.urgentAt, l.givenPlace = now, len(m.Offers) > 0
+		l.urgentAt = now
+	case m.Search:
+		if !l.searching(now) {
+			l.searchFrom = now
+		}
+		l.searchedAt, l.urgentAt = now, 0
 	default:
 		if l.askedAt = now; reporter != nil {
 			l.successor, reporter.displaced = reporter, true

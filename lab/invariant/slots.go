@@ -32,7 +32,8 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
 	case w.leases[lane] == nil:
-		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, borrowed: m.Intent >= wire.Rescue && !reply.Swap && len(s.Children) > s.SafeSlots})
+		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, joined: m.Intent == wire.Join})
+		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
 }
@@ -120,15 +121,29 @@ func (w *Watch) uploadHasGone(s *tree.Status) bool {
 	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots }) > 0
 }
 
-// judgeDismissal holds that a child is sent away without a place only if the upload has gone or it was on credit, and that the smallest subtree then goes first.
+// feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.
+func (w *Watch) feedsOrphans() bool {
+	return w.tookOrphan || w.leases.count(func(l *lease) bool { return l.trial && l.joined && l.size > 1 && l.since >= w.fittedAt }) > 0
+}
+
+// judgeDismissal holds that a child is sent away before it has a place only in a shortage, that the relay reports that, and that the smallest subtree then goes first.
+// In a shortage the relay's own upload has gone, or an orphan's parent's has and the child has searched in vain while it was fed.
 func (w *Watch) judgeDismissal(now unit.Instant, s *tree.Status, gone *lease) {
-	if !w.uploadHasGone(s) && !gone.borrowed {
-		if !gone.givenPlace && gone.settled {
-			w.breach(SentAway, "it sent %v away after %v and named no place, though it still has its %d slots", gone.peer, since(now, gone.since), s.SafeSlots)
-		}
+	switch {
+	case w.quitting || !gone.settled:
 		return
+	case !w.uploadHasGone(s) && !(w.feedsOrphans() && gone.searched(now)):
+		w.breach(SentAway, "it sent %v away after %v, though it still has its %d slots", gone.peer, since(now, gone.since), s.SafeSlots)
+		return
+	case !gone.sentAway:
+		gone.sentAway = true
+		w.shortages++
 	}
-	if _, trials := w.load(now); w.quitting || w.answered() || trials > 0 || gone.trial || !gone.settled {
+	if s.Counters.Shortages < w.shortages {
+		w.shortages = s.Counters.Shortages
+		w.breach(SentAway, "it sent %v away after %v, and reported no shortage", gone.peer, since(now, gone.since))
+	}
+	if _, trials := w.load(now); w.answered() || trials > 0 || gone.trial {
 		return
 	}
 	if smaller := w.leases.count(func(l *lease) bool { return l.staying(now) && l.size < gone.size }); smaller > 0 {

@@ -7,7 +7,6 @@ package invariant
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -31,14 +30,8 @@ const (
 	WrongOrder    = "wrong-child-gives-way"
 )
 
-// KnownIssues lists the rules that have a line in the README, and an expected failure in lab/sim. They are counted in every report, and fail no run.
-var KnownIssues = []string{Overbooked, SentAway, WrongOrder}
-
 // Breach is one broken rule.
 type Breach struct{ Kind, Evidence string }
-
-// Fails reports whether the breach fails a run.
-func (b Breach) Fails() bool { return !slices.Contains(KnownIssues, b.Kind) }
 
 // Node is what a Watch asks of a tree.Node.
 type Node interface {
@@ -64,6 +57,9 @@ type Watch struct {
 
 	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
 	overSince   unit.Instant // zero while its children fit its upload
+	fittedAt    unit.Instant // when its children last fitted its slots
+	tookOrphan  bool         // since then, it has taken a viewer that had to move
+	shortages   int          // the children that it has sent away
 	quitting    bool
 	breaches    []Breach
 }
@@ -148,20 +144,30 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 	}
 	w.leases.follow(s.Children)
 	var urgent []*lease
+	madeRoom := false
 	for _, a := range w.acts {
-		if m, ok := a.msg.(*wire.Leave); ok && w.leases.onLeave(now, a.lane, m, w.reporter) {
+		m, ok := a.msg.(*wire.Leave)
+		if !ok {
+			continue
+		}
+		madeRoom = madeRoom || m.Urgent || m.Search
+		dismissed := w.leases.onLeave(now, a.lane, m, w.reporter)
+		if dismissed {
 			urgent = append(urgent, w.leases[a.lane])
 		}
 	}
 	for _, a := range w.acts {
 		if m, ok := a.msg.(*wire.Reply); ok {
-			w.judgeReply(now, s, a.lane, m, len(urgent) > 0)
+			w.judgeReply(now, s, a.lane, m, madeRoom)
 		}
 	}
 	for _, l := range urgent {
 		w.judgeDismissal(now, s, l)
 	}
 	w.judgeLoad(now, s)
+	if len(s.Children) <= s.SafeSlots {
+		w.fittedAt, w.tookOrphan = now, false
+	}
 }
 
 func (w *Watch) breach(kind, format string, args ...any) {

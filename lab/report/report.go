@@ -17,10 +17,9 @@ type Report struct {
 	DurationS    float64 `json:"duration_s"`
 	MeasureFromS float64 `json:"measure_from_s"`
 
-	Violations     []Violation `json:"violations"`         // the earliest, if there are very many
-	ViolationCount int         `json:"violation_count"`    // all
-	Missed         []string    `json:"missed"`             // the limits of the scenario's expect that were not met
-	Breaches       []Breach    `json:"breaches,omitempty"` // of the rules of the slots, which only the simulator checks
+	Violations     []Violation `json:"violations"`      // the earliest, if there are very many
+	ViolationCount int         `json:"violation_count"` // all
+	Missed         []string    `json:"missed"`          // the limits of the scenario's expect that were not met
 	Overloaded     bool        `json:"overloaded"`
 	Notes          []string    `json:"notes"`
 
@@ -85,14 +84,6 @@ type Violation struct {
 	AtS      float64 `json:"at_s"`
 	Evidence string  `json:"evidence"`
 }
-
-// Breach counts the times that relays broke one rule of the slots.
-type Breach struct {
-	Count int       `json:"count"`
-	First Violation `json:"first"`
-}
-
-func (b Breach) String() string { return fmt.Sprintf("%v (%d in all)", b.First, b.Count) }
 
 // Figure is the verdict on one of the origin's counts.
 type Figure struct {

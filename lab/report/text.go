@@ -20,9 +20,6 @@ func (r *Report) WriteSummary(w io.Writer) {
 	for _, v := range r.Violations[:min(len(r.Violations), shownViolations)] {
 		fmt.Fprintf(w, "  VIOLATION %s\n", v)
 	}
-	for _, b := range r.Breaches {
-		fmt.Fprintf(w, "  BREACH    %s\n", b)
-	}
 	for _, miss := range r.Missed {
 		fmt.Fprintf(w, "  MISSED    %s\n", miss)
 	}

@@ -39,15 +39,11 @@ func firstShowing(t *testing.T, generate func(uint64) *scenario.Scenario, schedu
 	return seen
 }
 
-// breachOf finds a breach of one rule of the slots, whether or not it fails the run.
+// breachOf finds a violation of one kind.
 func breachOf(kind string) func(*report.Report) any {
 	return func(r *report.Report) any {
-		all := slices.Clone(r.Violations)
-		for _, b := range r.Breaches {
-			all = append(all, b.First)
-		}
-		if i := slices.IndexFunc(all, func(v report.Violation) bool { return v.Kind == kind }); i >= 0 {
-			return all[i]
+		if i := slices.IndexFunc(r.Violations, func(v report.Violation) bool { return v.Kind == kind }); i >= 0 {
+			return r.Violations[i]
 		}
 		return nil
 	}
@@ -62,26 +58,28 @@ func wrongCountOfPeople(r *report.Report) any {
 	return nil
 }
 
-func TestOnlyRulesWithAnExpectedFailureFailNoRun(t *testing.T) {
-	if want := []string{invariant.Overbooked, invariant.SentAway, invariant.WrongOrder}; !slices.Equal(invariant.KnownIssues, want) {
-		t.Errorf("this file has expected failures for %v, and %v fail no run", want, invariant.KnownIssues)
+// holdsIn plays schedules with home lines that have broken a rule of the slots.
+func holdsIn(t *testing.T, kind string, schedules ...uint64) {
+	t.Parallel()
+	skipUnderRace(t)
+	for _, schedule := range schedules {
+		if found := breachOf(kind)(play(t, scenario.RandomLines(schedule), Options{Workers: 1})); found != nil {
+			t.Errorf("umbra-lab replay --lines %d: %v", schedule, found)
+		}
 	}
 }
 
 func TestNoChildIsSentAwayWithoutAPlace(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 215, 50, breachOf(invariant.SentAway))
-	knownbug.Open(t, "After a failure, a viewer can have to give its place to a relay that feeds more viewers, before it has another.", seen)
+	if seen := firstShowing(t, scenario.RandomBackup, 215, 50, breachOf(invariant.SentAway)); seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestNoRelayIsOverbooked(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 215, 400, breachOf(invariant.Overbooked))
-	knownbug.Open(t, "A relay whose upload has just been cut can keep a child too many for a few seconds.", seen)
+	holdsIn(t, invariant.Overbooked, 215, 253, 340, 344, 560, 586)
 }
 
-func TestTheSmallestSubtreeGivesWay(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 215, 400, breachOf(invariant.WrongOrder))
-	knownbug.Open(t, "A relay whose upload has just been cut can send away a larger branch than it must.", seen)
-}
+func TestTheSmallestSubtreeGivesWay(t *testing.T) { holdsIn(t, invariant.WrongOrder, 424) }
 
 func TestTheCountsOfPeopleAreRightUnderFaults(t *testing.T) {
 	if seen := firstShowing(t, scenario.Random, 172, 40, wrongCountOfPeople); seen != nil {
@@ -118,7 +116,7 @@ func TestSchedulesThatOnceBrokeARule(t *testing.T) {
 }
 
 // knownIssues counts the random schedules that show a known issue which fails no run, so that none can grow unnoticed.
-type knownIssues struct{ schedules, sentAway, misbooked, miscounted, demanded int }
+type knownIssues struct{ schedules, miscounted, demanded int }
 
 func (k *knownIssues) add(o Outcome) {
 	count := func(n *int, shows bool) {
@@ -128,8 +126,6 @@ func (k *knownIssues) add(o Outcome) {
 	}
 	r := o.Report
 	k.schedules++
-	count(&k.sentAway, breachOf(invariant.SentAway)(r) != nil)
-	count(&k.misbooked, breachOf(invariant.Overbooked)(r) != nil || breachOf(invariant.WrongOrder)(r) != nil)
 	count(&k.miscounted, wrongCountOfPeople(r) != nil)
 	count(&k.demanded, o.RecoveryDemanded)
 }
@@ -137,7 +133,7 @@ func (k *knownIssues) add(o Outcome) {
 // check also fails if the schedules have become so short of room that recovery is seldom demanded.
 func (k *knownIssues) check(t *testing.T) {
 	t.Logf("%+v", *k)
-	if n := k.schedules; k.sentAway > 6+n*3/10 || k.misbooked > 2+n/100 || k.miscounted > 3+n/100 || k.demanded < n-1-n/100 {
+	if n := k.schedules; k.miscounted > 3+n/100 || k.demanded < n-1-n/100 {
 		t.Errorf("a known issue has become more common, or recovery is no longer demanded: %+v", *k)
 	}
 }

@@ -219,11 +219,7 @@ func (p *process) advance() {
 // checkStep holds what the node has just done to the rules of the slots.
 func (p *process) checkStep() {
 	for _, b := range p.watch.Step(p.now(), p.node) {
-		kind := check.SawBreach
-		if b.Fails() {
-			kind = check.SawViolation
-		}
-		p.observe(check.Observation{Kind: kind, Rule: b.Kind, State: b.Evidence})
+		p.observe(check.Observation{Kind: check.SawViolation, Rule: b.Kind, State: b.Evidence})
 	}
 }
 

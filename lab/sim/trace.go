@@ -70,7 +70,7 @@ func (p *process) traceObservation(o check.Observation) {
 	switch o.Kind {
 	case check.SawState:
 		p.trace("%sSTATE %s", picture, o.State)
-	case check.SawBreach, check.SawViolation:
+	case check.SawViolation:
 		p.trace("BREACH %s: %s", o.Rule, o.State)
 	case check.SawGap:
 		p.trace("%sGAP %d to %d", picture, o.Seq, o.To)

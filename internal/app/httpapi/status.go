@@ -134,6 +134,7 @@ type Counters struct {
 	Forged      int `json:"forged"`
 	Repairs     int `json:"repairs"`
 	Congestions int `json:"congestions"`
+	Shortages   int `json:"shortages"`
 	Chunks      int `json:"chunks"`
 	Gaps        int `json:"gaps"`
 	Skips       int `json:"skips"`
@@ -170,7 +171,7 @@ func StatusOf(p peer.Status) Status {
 		Counters: Counters{
 			Refusals: c.Refusals, Moves: c.Moves, Rescues: c.Rescues, Climbs: c.Climbs, Displaced: c.Displaced,
 			Alarms: c.Alarms, FalseAlarms: c.FalseAlarms, Asks: c.Asks, Forged: c.Forged, Repairs: c.Repairs,
-			Congestions: c.Congestions, Chunks: c.Chunks, Gaps: c.Gaps, Skips: c.Skips, SentBytes: c.SentBytes,
+			Congestions: c.Congestions, Shortages: c.Shortages, Chunks: c.Chunks, Gaps: c.Gaps, Skips: c.Skips, SentBytes: c.SentBytes,
 		},
 	}
 	if json.Valid(p.Notes) {

@@ -35,7 +35,7 @@ func (n *node) postStatus(now unit.Instant) {
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{
 			"chunks": c.Chunks, "gaps": c.Gaps, "skips": c.Skips, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
-			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
+			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "shortages": c.Shortages, "sent_bytes": c.SentBytes,
 		},
 		"player": object{"chunk_interval_s": n.output.interval.Seconds()},
 		"memory": object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},

@@ -139,9 +139,6 @@ func (u *Uplink) yield(now unit.Instant, sure bool) {
 // Unsure reports whether the peer is yielding to an upload that it only suspects. It feeds its children until they have other places.
 func (u *Uplink) Unsure() bool { return u.unsure && u.Yielding() }
 
-// Unyielded returns what Capacity would be if the peer did not give way.
-func (u *Uplink) Unyielded() unit.Rate { return u.processor.capped(u.Capped(u.capacity)) }
-
 // Yielding reports whether the peer is leaving its line to another upload, which measuring would disturb.
 func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 && !(u.unsure && u.NoRoom) }
 

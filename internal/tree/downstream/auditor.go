@@ -7,6 +7,7 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -98,15 +99,19 @@ func (au *auditor) round(now unit.Instant) {
 		au.timer.Carries(au.node.Uplink.Capacity())
 	}
 	open := au.children.count(func(ch *child) bool { return ch.audit.askedAt != 0 })
+	contested := au.children.count(func(ch *child) bool {
+		return ch.lease.State() == ledger.Pressed && ch.lease.Left(now) < tuning.MoveTime*2/3
+	}) > 0
 	for _, ch := range au.children.list {
-		if au.audit(now, ch, open < lane.TimedAtOnce); ch.audit.openedAt == now {
+		au.audit(now, ch, open < lane.TimedAtOnce, contested)
+		if ch.audit.openedAt == now {
 			open++
 		}
 	}
 }
 
-// audit opens or closes the check of a child's claim.
-func (au *auditor) audit(now unit.Instant, ch *child, mayOpen bool) {
+// audit opens or closes the check of a child's claim. A claim is contested once a sibling has searched in vain for a moment, and may soon be evicted for it.
+func (au *auditor) audit(now unit.Instant, ch *child, mayOpen, contested bool) {
 	a, shown, position := &ch.audit, ch.link.shown, &au.node.Position
 	if a.failed && now.Sub(a.closedAt) >= tuning.AuditAgainAfter {
 		a.checked = 0
@@ -118,7 +123,8 @@ func (au *auditor) audit(now unit.Instant, ch *child, mayOpen bool) {
 		a.checked, a.askedAt, a.failed = a.claim, 0, false
 	case a.askedAt == 0:
 		// When room is short, a newcomer's uplink is busy starting its own children.
-		if mayOpen && now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
+		calm := now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.lease.Since()) > tuning.AuditTime)
+		if mayOpen && (calm || contested && shown == 0) {
 			a.askedAt, a.openedAt, ch.told.at = now, now, 0
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:

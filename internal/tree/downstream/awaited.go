@@ -1,8 +1,13 @@
 package downstream
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
 
@@ -10,11 +15,11 @@ import (
 // the queue may well find it first. So it keeps one for each viewer that is missing, until they have had the time to return.
 type awaited struct {
 	viewers   int
-	returned  int          // the most of them that have been back
-	awayAt    unit.Instant // zero once it has been asked for anything since
-	backAt    unit.Instant // when it first was, and could answer; zero if it has never been away
-	mutedAt   unit.Instant // like awayAt, but zero only once something that it has sent since is known to have arrived
-	restarted bool         // it knows of that audience only from those who ask
+	returned  []identity.ID // those that have used their tickets
+	awayAt    unit.Instant  // zero once it has been asked for anything since
+	backAt    unit.Instant  // when it first was, and could answer; zero if it has never been away
+	mutedAt   unit.Instant  // like awayAt, but zero only once something that it has sent since is known to have arrived
+	restarted bool          // it knows of that audience only from those who ask
 	// unknownUntil is when the viewers of the last run have had the time to ask. Until then it keeps all its slots.
 	unknownUntil unit.Instant
 	silent       bool // most of the children were, in the last round
@@ -54,7 +59,7 @@ func (a *awaited) reached(at unit.Instant) {
 
 // deaf reports whether the child's reports show that nothing reaches it.
 func (ch *child) deaf(now unit.Instant) bool {
-	return now.Sub(max(ch.link.gotAt, ch.since)) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)
+	return now.Sub(max(ch.link.gotAt, ch.lease.Since())) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)
 }
 
 // noteOutage takes most of the children's falling silent or deaf together for an outage of the origin's own line.
@@ -71,24 +76,6 @@ func (cs *Children) noteOutage(now unit.Instant) {
 		*a = awaited{} // it was over before any had gone
 	}
 	cs.awaited.silent = silent
-	if cs.holding(now) && cs.awaited.backAt != 0 {
-		cs.noteReturned()
-	}
-}
-
-// noteReturned counts the viewers that are back. After the slots have been released, a subtree's size says nothing of that.
-func (cs *Children) noteReturned() {
-	back := 0
-	for _, ch := range cs.list {
-		if !cs.joinedSince(ch) && !ch.suspect() {
-			back += int(ch.rank.Size)
-		}
-	}
-	cs.awaited.returned = max(cs.awaited.returned, back)
-}
-
-func (cs *Children) joinedSince(ch *child) bool {
-	return ch.intent == wire.Join && ch.since >= cs.awaited.backAt
 }
 
 func (cs *Children) holding(now unit.Instant) bool {
@@ -114,17 +101,31 @@ func (cs *Children) missing(now unit.Instant) int {
 	return 0
 }
 
-// returns reports whether a request is from a viewer that was watching before the origin was last away.
-func (cs *Children) returns(now unit.Instant, m *wire.Attach) bool {
-	since := now.Sub(cs.awaited.backAt)
-	return m.Intent >= wire.Rescue && m.Lead == 0 && cs.awaited.backAt != 0 && since < tuning.LateReturn && m.Rank.Age > since
+// IssueTickets makes an origin give each child a ticket, with which it gets its place back after the origin has been away.
+func (cs *Children) IssueTickets(t *permit.Tickets) { cs.tickets = t }
+
+func (cs *Children) ticket(at unit.Instant, id identity.ID) wire.Ticket {
+	return cs.tickets.Sign(at, binary.BigEndian.AppendUint64([]byte("child "+id.String()), id.Rest))
 }
 
-// standIn returns a child that has joined since the origin came back, and must give its place to a viewer in need that has returned late, or nil.
-// That it was watching is only its word, so children give way one at a time, and no more of them than there are viewers missing.
-func (cs *Children) standIn(now unit.Instant, m *wire.Attach) *child {
-	if a := &cs.awaited; m.Intent != wire.Need || !cs.returns(now, m) || a.returned >= a.viewers || now.Sub(cs.displacedAt) < tuning.EvictEvery {
+// ticketFor returns nil for a child that has no place of its own.
+func (cs *Children) ticketFor(now unit.Instant, ch *child) *wire.Ticket {
+	if !ch.settled() {
 		return nil
 	}
-	return cs.firstToGo(func(ch *child) bool { return cs.joinedSince(ch) && ch.rank.Size <= 1 && !ch.trial })
+	return new(cs.ticket(now, ch.id()))
+}
+
+// standIn returns a leaf that has joined since the origin came back, and so owes its place to an asker that returns late with a ticket from before. It may return nil.
+func (cs *Children) standIn(now unit.Instant, id identity.ID, t *wire.Ticket) *child {
+	a := &cs.awaited
+	if t == nil || a.backAt == 0 || now.Sub(a.backAt) >= tuning.LateReturn || slices.Contains(a.returned, id) {
+		return nil
+	}
+	if age := a.backAt.Sub(t.Issued); age <= 0 || age > tuning.TicketLife || *t != cs.ticket(t.Issued, id) {
+		return nil
+	}
+	return cs.firstToGo(func(ch *child) bool {
+		return ch.intent == wire.Join && ch.lease.Since() >= a.backAt && ch.rank.Size <= 1 && !ch.onTrial()
+	})
 }

@@ -13,16 +13,18 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
 )
 
 // child is a peer that this node feeds.
 type child struct {
+	lease   ledger.Lease
 	link    *link
 	seat    uint16 // its number among its siblings, for routes
-	since   unit.Instant
 	rank    wire.Rank
 	summary *wire.Summary // nil until it has settled here
 
@@ -36,20 +38,9 @@ type child struct {
 	servedAt unit.Instant  // when it was last sent data
 	easedAt  unit.Instant  // when the handicap was last lowered
 
-	// The child is suspect from when it has missed reports, or one of its orphans says that it has failed, until it is next heard.
-	// It keeps its slot against joiners, in case it was only frozen, but not against viewers that have lost their parent.
-	suspectAt unit.Instant
-
-	// The mover's state.
-	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
-	borrowed  bool         // it was taken on credit, which the relay still needs
-	urgent    bool         // the upload does not feed it, so it soon gets only what the others leave
+	// How it came here.
 	intent    wire.Intent
 	oldParent wire.Offer
-	victim    *child // the sibling whose place it takes
-	adopts    bool   // it had no place, and will feed its victim
-	displaced bool   // the victim has been told
-	trial     bool   // it is a joiner that adopts, and its victim has not gone
 	// failedMoves counts the joiners that it could not move below.
 	failedMoves int
 
@@ -59,49 +50,33 @@ type child struct {
 
 func (ch *child) id() identity.ID { return ch.link.Peer.ID }
 
-func (ch *child) suspect() bool { return ch.suspectAt > ch.link.HeardAt }
+// suspect reports whether the child has missed reports, or one of its orphans has said that it failed, since it was last heard.
+func (ch *child) suspect() bool { return ch.lease.Silent }
 
 // dormant reports whether the child has missed its reports. It is sent nothing but pulses then, because it may have left.
 func (ch *child) dormant(now unit.Instant) bool {
 	return now.Sub(ch.link.HeardAt) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)
 }
 
-func (ch *child) leaving() bool { return ch.leaveBy != 0 }
-
-// overdue reports whether the child has had half its time to go. It then gets only what the others leave.
-func (ch *child) overdue(now unit.Instant) bool {
-	return ch.urgent && ch.leaveBy.Sub(now) < tuning.MoveTime/2
-}
-
 // staying reports whether the child takes up a slot for good.
-func (ch *child) staying() bool { return !ch.leaving() && !ch.suspect() }
+func (ch *child) staying() bool { return ch.lease.Stays() }
 
-// releaseVictim lets the sibling stay whose place the child was to take.
-func (ch *child) releaseVictim() {
-	if ch.victim != nil && !ch.victim.urgent {
-		ch.victim.leaveBy = 0
-	}
-	ch.victim = nil
+// onTrial reports whether the child is a joiner that has come for another's place, and may not play yet.
+func (ch *child) onTrial() bool { return ch.lease.Rank().Claim == ledger.Joining }
+
+func (ch *child) leaf() bool { return ch.lease.Rank().Leaf() }
+
+// settled reports whether the child has chosen this parent, and has a place of its own.
+func (ch *child) settled() bool {
+	return ch.summary != nil && !ch.onTrial() && ch.lease.Predecessor() == nil
 }
-
-// releaseVictims counts again each child that was to make way for a newcomer which has failed, and that has not been told.
-func (cs *Children) releaseVictims() {
-	for _, ch := range cs.list {
-		if !ch.displaced && !ch.staying() {
-			ch.releaseVictim()
-		}
-	}
-}
-
-// bringsRoom reports whether the child came in need with slots for several others. The leaves can move to it, but not it to them.
-func (ch *child) bringsRoom() bool { return ch.intent == wire.Need && ch.rank.Slots > 2 }
 
 // counts reports whether the child's subtree is part of this node's.
 func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
 // movable reports whether the child can be asked to move to the given peer.
 func (ch *child) movable(to *wire.Contact) bool {
-	return ch.summary != nil && !ch.trial && nat.Compatible(&ch.link.Peer.Contact, to)
+	return ch.settled() && nat.Compatible(&ch.link.Peer.Contact, to)
 }
 
 // Children are the peers that a node feeds, and the slots that they leave.
@@ -110,19 +85,17 @@ type Children struct {
 	list []*child // largest subtree first
 
 	backloggedUntil      unit.Instant // the headroom is needed by a child that is catching up
-	heldUntil            unit.Instant // one slot is kept for a displaced peer
+	promises             []promise
 	neededUntil          unit.Instant // one slot is kept for a viewer in need that was refused
 	lateSince, lateUntil unit.Instant // a child is late, and the free slots are what it catches up with
-	helpUntil            unit.Instant // and its own line could carry the stream
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant
 	displacedAt  unit.Instant // when a child last had to give way
 	distrusted   local.Blocklist
-	triedInVain  local.Blocklist // joiners whose trial has failed
-	waryUntil    unit.Instant    // one has failed lately
-	resting      bool            // and the children have yet to make up for it
+	waryUntil    unit.Instant // a trial has failed lately
 	awaited      awaited
+	tickets      *permit.Tickets // nil unless the node has been an origin
 
 	leafDelay   time.Duration // how far a leaf may fall behind this node
 	steadySince unit.Instant  // the tree has been full since then, and the children have kept up
@@ -143,54 +116,12 @@ func (cs *Children) count(match func(*child) bool) (count int) {
 	return count
 }
 
-func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
-
 // FullLoad returns the connections to the children, and whether they keep up and take all the slots, or many of them.
 func (cs *Children) FullLoad(now unit.Instant) (conns []*conn.Conn, full bool) {
 	for _, ch := range cs.list {
 		conns = append(conns, ch.link.Conn)
 	}
 	return conns, cs.Staying() == cs.Len() && cs.Len() >= min(cs.node.Slots(), tuning.ProbedSlots/2+cs.node.Slots()/4) && !cs.backlogged(now)
-}
-
-// HoldSlot keeps a slot for a moment, for a displaced peer that is on its way.
-func (cs *Children) HoldSlot(now unit.Instant) { cs.heldUntil = now.Add(tuning.HoldSlotFor) }
-
-// noteUpload keeps joiners off the slots that an upload has lately failed to feed.
-func (cs *Children) noteUpload(now unit.Instant) {
-	n := cs.node
-	if fed := n.MostFed(); n.Uplink.Reduced() && float64(fed) < tuning.DoubtBelow*float64(cs.Len()) {
-		if now >= cs.doubtedUntil || fed < cs.delivered {
-			cs.delivered = fed
-		}
-		cs.doubtedUntil = now.Add(tuning.DoubtUploadFor)
-	}
-}
-
-// free returns the slots that joiners and climbers may have.
-func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
-
-// unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
-func (cs *Children) unused(now unit.Instant) int {
-	free := cs.node.Slots() - len(cs.list)
-	if cs.backlogged(now) {
-		free = min(free, max(1, cs.node.UsualSlots())-len(cs.list))
-	}
-	if now < cs.doubtedUntil {
-		free = min(free, cs.delivered-cs.Staying())
-	}
-	if now < max(cs.heldUntil, cs.neededUntil) {
-		free--
-	}
-	return free
-}
-
-// room returns the slots that an orphan may have.
-func (cs *Children) room() int { return cs.node.SafeSlots() - cs.Staying() }
-
-// overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
-func (cs *Children) overbooked() bool {
-	return len(cs.list) > cs.node.SafeSlots() && len(cs.list)-cs.count((*child).suspect) > cs.node.SafeSlots()
 }
 
 // mayDisplace reports whether a child may be made to give way to a better peer. For a moment that
@@ -213,32 +144,23 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 	return weakest
 }
 
-// firstToGo returns the staying child that gives way first, among those that match, or nil. This is the one order
-// for that: a child on trial or a leaf on credit goes first, then the newest leaf, and then the smallest subtree.
-func (cs *Children) firstToGo(match func(*child) bool) *child {
-	return cs.lightest(func(ch *child) bool { return ch.staying() && match(ch) })
-}
-
-// lightest is firstToGo among all the children, those that are leaving included.
-func (cs *Children) lightest(match func(*child) bool) (first *child) {
-	size := func(ch *child) uint32 {
-		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
-			return ch.rank.Size + ch.victim.rank.Size
-		}
-		if ch.bringsRoom() {
-			return max(2, ch.rank.Size)
-		}
-		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() {
-			return 0
-		}
-		return ch.rank.Size
-	}
+// firstToGo returns the staying child with the lowest rank among those that match, or nil.
+func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 	for _, ch := range cs.list {
-		if match(ch) && (first == nil || cmp.Or(cmp.Compare(size(ch), size(first)), cmp.Compare(ch.rank.Age, first.rank.Age), cmp.Compare(first.since, ch.since)) < 0) {
+		if ch.staying() && match(ch) && (first == nil || ledger.Compare(&ch.lease, &first.lease) < 0) {
 			first = ch
 		}
 	}
 	return first
+}
+
+// predecessor returns the sibling whose place a child is taking, or nil.
+func (cs *Children) predecessor(ch *child) *child {
+	lease := ch.lease.Predecessor()
+	if lease == nil {
+		return nil
+	}
+	return cs.list[slices.IndexFunc(cs.list, func(other *child) bool { return &other.lease == lease })]
 }
 
 // weakestMovable chooses among those that have failed to move least often, because the fault may have been theirs.
@@ -257,7 +179,7 @@ func (cs *Children) weakestMovable(to *wire.Contact) *child {
 func easiest(pick func(match func(*child) bool) *child) *child {
 	ch := pick(func(ch *child) bool { return ch.movable(&nat.AnyHome) })
 	if ch != nil && ch.rank.Size >= tuning.LargeSubtree {
-		return pick(func(ch *child) bool { return ch.summary != nil })
+		return pick((*child).settled)
 	}
 	return ch
 }
@@ -289,18 +211,12 @@ func (cs *Children) add(now unit.Instant, ch *child) {
 		ch.seat++
 	}
 	ch.link.child, ch.link.client = ch, 0
-	if ch.intent == wire.Displaced {
-		cs.heldUntil = 0
+	if i := cs.promisedTo(ch.id(), ch.intent); i >= 0 {
+		cs.promises = slices.Delete(cs.promises, i, i+1)
 	}
 	cs.list = append(cs.list, ch)
 	cs.sort()
 	cs.noteBacklog(now)
-	if ch.borrowed && ch.rank.Size > 1 {
-		cs.displacedAt = now
-	}
-	if ch.victim != nil {
-		ch.victim.leaveBy, cs.displacedAt = now.Add(tuning.MoveTime), now
-	}
 }
 
 func (cs *Children) sort() {
@@ -310,63 +226,7 @@ func (cs *Children) sort() {
 func (cs *Children) remove(gone *child) {
 	gone.link.child = nil
 	cs.list = slices.DeleteFunc(cs.list, func(ch *child) bool { return ch == gone })
-	gone.releaseVictim()
-	for _, ch := range cs.list {
-		if ch.victim == gone {
-			ch.victim, ch.trial = nil, false
-		}
-	}
-}
-
-// noteBacklog looks for a child that is far behind this node, and so close to losing chunks. Its
-// handicap wears off, so that its siblings fall a little behind and it catches up that much sooner.
-// A newcomer's first chunk does not count, nor does a child that its own downlink holds back.
-func (cs *Children) noteBacklog(now unit.Instant) {
-	store := cs.node.Store
-	for _, ch := range cs.list {
-		limit := tuning.PriorityBacklog
-		if ch.rank.Size <= 1 {
-			limit *= 2
-		}
-		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited(now) && store.Behind(next) > limit {
-			cs.backloggedUntil = now.Add(tuning.BacklogLingers)
-			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
-			ch.easedAt = now
-		}
-	}
-}
-
-// noteLateChild looks for a child that trails the origin by much, whatever the cause. The node itself trails it by own.
-func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
-	store := cs.node.Store
-	late := func(ch *child) bool {
-		return ch.counts() && now.Sub(ch.since) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
-	}
-	if !cs.node.Position.Tight || !slices.ContainsFunc(cs.list, late) {
-		return
-	}
-	if now >= cs.lateUntil {
-		cs.lateSince = now
-	}
-	cs.lateUntil = now.Add(tuning.LateChildLingers)
-	if slices.ContainsFunc(cs.list, func(ch *child) bool { return late(ch) && !cs.beyondHelp(now, ch) }) {
-		cs.helpUntil = cs.lateUntil
-	}
-}
-
-// beyondHelp reports whether a child's own line cannot carry the stream. A fault in this node's uplink would look the same, so that must be sound.
-func (cs *Children) beyondHelp(now unit.Instant, ch *child) bool {
-	return ch.path.TooNarrow(now) && ch.rank.Size <= 1 && !cs.node.Uplink.Reduced()
-}
-
-// catchingUp reports whether a child is late, and has not been for so long that it will stay so. It then needs all the spare upload.
-func (cs *Children) catchingUp(now unit.Instant) bool {
-	return now < cs.lateUntil && now.Sub(cs.lateSince) < tuning.LateChildKeepsAll
-}
-
-// keptForLate reports whether the next free slot is kept from joiners without upload, for a late child to catch up with.
-func (cs *Children) keptForLate(now unit.Instant) bool {
-	return cs.catchingUp(now) || now < cs.helpUntil && cs.free(now) <= tuning.LateChildSlots
+	gone.lease.End()
 }
 
 // ChildStatus describes one child.

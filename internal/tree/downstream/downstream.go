@@ -63,7 +63,7 @@ func (d *Downstream) Init(node *local.Node, source Source) {
 	d.Subtree = Subtree{node: node, source: source, children: &d.Children}
 	d.sender = sender{node: node, children: &d.Children}
 	d.auditor = auditor{node: node, children: &d.Children}
-	d.mover = mover{node: node, children: &d.Children, subtree: &d.Subtree}
+	d.mover = mover{node: node, source: source, children: &d.Children, subtree: &d.Subtree}
 	d.requests = requests{node: node, source: source, children: &d.Children, subtree: &d.Subtree, sender: &d.sender, mover: &d.mover}
 }
 
@@ -99,6 +99,9 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		l = &link{Conn: c}
 		c.Role = l
 		d.Children.awaited.reached(now) // this is the first packet on a new connection, so the dialler has had its answer
+	}
+	if l.child != nil {
+		l.child.lease.Silent = false
 	}
 	switch m := p.Msg.(type) {
 	case *wire.Attach:
@@ -139,7 +142,7 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 		d.Subtree.absorb(now, ch, d.auditor.believe(ch, m.Summary))
 	}
 	if m.Summary != nil {
-		d.mover.displaceVictim(now, ch, m.Head != 0)
+		d.mover.invitePredecessor(now, ch, m.Head != 0)
 	}
 }
 
@@ -150,7 +153,7 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 		d.source.Deserted(now)
 	}
 	if wasChild && m.Swap {
-		d.Children.HoldSlot(now)
+		d.Children.keepForExchange(now)
 	}
 	d.TellTrials(now)
 }
@@ -183,6 +186,7 @@ func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.audi
 func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
+	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
 	clients := max(d.requests.clients(wire.Standby), d.requests.clients(wire.Guest))
 	d.Subtree.booked = clients >= n.Limits.MaxClients || d.Subtree.booked && clients > n.Limits.MaxClients/2
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
@@ -221,7 +225,12 @@ func (d *Downstream) PositionChanged(now unit.Instant) {
 // HandOver asks all children to find another parent. They are fed meanwhile.
 func (d *Downstream) HandOver(now unit.Instant) {
 	for _, ch := range d.Children.list {
-		d.mover.dismiss(now, ch, true, nil)
+		if d.node.Quitting {
+			ch.lease.Evict(now)
+		} else {
+			ch.lease.Press(now)
+		}
+		d.mover.tell(now, ch)
 	}
 }
 

@@ -29,13 +29,16 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		Path: p.Path, Base: st.node.Store.Base(), Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
 		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue, Trial: st.children.trialOf(ch),
 	}
+	if holder := st.children.predecessor(ch); holder != nil {
+		m.Sibling = holder.id().Tag()
+	}
 	bulletin := st.node.Bulletins.Signed
 	if bulletin != ch.told.bulletin {
 		m.Bulletin = bulletin
 	}
 	ch.told = lastHeartbeat{now, slices.Max(m.Demand[:]), m.Queue > lane.StrainQueue, m.Trial, bulletin}
 	if p.IsRoot() { // nobody is outside this subtree, so the child's siblings must do
-		m.Fallbacks = st.around(now, ch)[1:]
+		m.Fallbacks, m.Ticket = st.around(now, ch)[1:], st.children.ticketFor(now, ch)
 	} else {
 		m.Fallbacks = p.Outside.Sample(st.node.Rand, wire.MaxFallbacks)
 	}

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -226,22 +227,25 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	ch.handicap = max(min(ch.handicap, backlog+tuning.Yield), backlog-tuning.PriorityBacklog)
 	turn := next.Time.Add(ch.handicap)
 	switch {
-	case ch.suspect(), ch.overdue(now):
+	case ch.suspect(), ch.lease.Overdue(now):
 		return tip.Time.Add(time.Hour)
 	// However overbooked the uplink is, a joiner on trial keeps up, because nobody can move to it otherwise.
-	case ch.trial && !ch.urgent && s.children.overrun():
+	case ch.lease.State() == ledger.OnTrial && s.children.overrun():
 		return tip.Time.Add(-time.Hour)
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
-	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
+	case ch.lease.Leaving() && slices.ContainsFunc(children, func(o *child) bool {
+		return o.lease.Predecessor() == &ch.lease && o.lease.Adopts() && o.out.StartsAfter(next.Pos)
+	}):
 		return next.Time
-	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || backlog <= s.children.mayTrail(ch) && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
+	case ch.leaf() && ch.lease.State() == ledger.Pressed,
+		ch.leaf() && !ch.lease.MustGo() && (backlog < tuning.PriorityBacklog || backlog <= s.children.mayTrail(ch) && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
 		return s.leafTurn(now, ch)
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
-	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
+	case ch.lease.Leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
 		return turn.Add(tuning.PriorityBacklog)
-	case ch.leaving() && s.children.overbooked():
+	case ch.lease.Leaving() && s.children.overbooked():
 		return turn.Add(tuning.OverbookedYield)
-	case ch.leaving() && ch.rank.Size < tuning.LargeSubtree:
+	case ch.lease.Leaving() && ch.rank.Size < tuning.LargeSubtree:
 		return turn.Add(tuning.Yield)
 	}
 	return turn

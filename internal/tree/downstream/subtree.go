@@ -86,6 +86,8 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	if st.children.distrusted.Has(ch.id()) {
 		ch.rank.Slots = 0
 	}
+	ch.lease.Rerank(int(ch.rank.Size), int(ch.rank.Slots), ch.rank.Age, st.roomFailed(ch))
+	ch.rank.Size = uint32(ch.lease.Rank().Size)
 	if s.Safe > before+1 && n.Position.Tight {
 		n.Rounds.Hurry(now) // joiners are waiting for these slots
 	}
@@ -100,6 +102,12 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 			n.Entries.Add(now, e)
 		}
 	}
+}
+
+// roomFailed reports whether a child cannot feed anyone: it has failed to show the upload for one, or it came as a joiner and says so itself.
+func (st *Subtree) roomFailed(ch *child) bool {
+	stopped := ch.summary.Safe == 0 || ch.rank.Upload < st.node.Rate
+	return ch.audit.failed && ch.link.shown < st.node.Rate || !ch.audit.failed && ch.intent == wire.Join && stopped
 }
 
 // Update adds the node's slots and its children's totals to t, and issues permits for the slots that are free.

@@ -11,52 +11,24 @@ import (
 // A joiner that takes a child's place is on trial until that child has gone. That the two can reach each other is only a
 // prediction, and a first chunk cannot be taken back. So its heartbeats tell it not to play, and it goes if the child cannot.
 
-// settleTrial ends a child's trial once the place is free, or once it has lasted too long.
-func (mv *mover) settleTrial(now unit.Instant, ch *child) {
-	if ch.trial && !ch.displaced && ch.victim != nil && !ch.victim.urgent {
-		ch.victim.leaveBy = now.Add(tuning.MoveTime) // its time begins when it is told
-	}
-	if ch.trial && !ch.urgent && (ch.victim == nil || now.Sub(ch.since) > tuning.TrialLimit+tuning.MoveTrips*tuning.Distance(ch.link.RTT)) {
-		mv.failTrial(now, ch)
-	}
-}
-
-// failTrial sends a joiner back to the queue. The children have paid for its feed with their time, and get that back before the next trial.
-func (mv *mover) failTrial(now unit.Instant, ch *child) {
-	cs := mv.children
-	if ch.victim != nil {
-		ch.victim.failedMoves++
-	}
-	ch.releaseVictim()
-	cs.waryUntil, cs.resting = now.Add(tuning.MostTrialRest), true
-	cs.triedInVain.Add(ch.id(), now.Add(tuning.FirstTrialRetry))
-	mv.sendTo(now, ch, true, nil)
-}
-
-// noteRest lets trials begin again once the children have made up for the last one that failed.
-func (cs *Children) noteRest(now unit.Instant) {
-	cs.triedInVain.Expire(now)
-	store := cs.node.Store
-	cs.resting = cs.resting && now < cs.waryUntil && slices.ContainsFunc(cs.list, func(ch *child) bool {
-		return ch.staying() && !ch.path.Limited(now) && store.Behind(ch.out.Next(store)) > tuning.CloseEnough
-	})
-}
-
-// mayTry reports whether a joiner may be taken on trial. After a failure, they are taken one at a time,
+// mayTry reports whether a joiner may be taken on trial. After a failure, they are taken one at a time and only while the children keep up,
 // unless there are too many children anyway and anyone can reach the joiner. Only more room helps those children.
 func (cs *Children) mayTry(now unit.Instant, joiner *wire.Contact) bool {
-	wary := now < cs.waryUntil && (cs.resting || cs.count(func(ch *child) bool { return ch.trial }) > 0)
-	return !cs.triedInVain.Has(joiner.ID) && (!wary || joiner.Reach == wire.Open && cs.overrun())
+	store := cs.node.Store
+	wary := now < cs.waryUntil && slices.ContainsFunc(cs.list, func(ch *child) bool {
+		return ch.onTrial() || ch.staying() && !ch.path.Limited(now) && store.Behind(ch.out.Next(store)) > tuning.CloseEnough
+	})
+	return !cs.distrusted.Has(joiner.ID) && (!wary || joiner.Reach == wire.Open && cs.overrun())
 }
 
 // overrun reports whether the upload does not feed the children, even without those on trial.
 func (cs *Children) overrun() bool {
-	return cs.count(func(ch *child) bool { return !ch.trial && !ch.suspect() }) > cs.node.MostFed()
+	return cs.count(func(ch *child) bool { return !ch.onTrial() && !ch.suspect() }) > cs.node.MostFed()
 }
 
 // held reports whether a child is a joiner that has come while this node is on trial. It has nothing to lose yet, so it adds no weight to the node's claim.
 func (cs *Children) held(ch *child) bool {
-	return cs.node.Position.OnTrial && ch.intent == wire.Join && ch.since >= cs.node.Position.TrialBegan
+	return cs.node.Position.OnTrial && ch.intent == wire.Join && ch.lease.Since() >= cs.node.Position.TrialBegan
 }
 
 // OnlyHeld reports whether none of the children has started to play.
@@ -64,7 +36,7 @@ func (cs *Children) OnlyHeld() bool { return cs.count(cs.held) == cs.Len() }
 
 func (cs *Children) trialOf(ch *child) wire.Trial {
 	switch {
-	case ch.trial:
+	case ch.onTrial():
 		return wire.OnTrial
 	case cs.node.Position.OnTrial:
 		return wire.BelowTrial

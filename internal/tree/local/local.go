@@ -12,6 +12,7 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tree/stamp"
 	"umbra/internal/tuning"
@@ -37,6 +38,8 @@ type Node struct {
 	Entries   EntryList
 	Stamps    stamp.Batcher
 	Counters  Counters
+	// Account holds the children's leases, in a ledger that other nodes of the process may share.
+	Account *ledger.Account
 	// Line tells the node's line from others at its public address.
 	Line wire.Line
 	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.
@@ -67,6 +70,7 @@ type Counters struct {
 	Forged      int // slices that failed verification
 	Repairs     int // datagrams sent again
 	Congestions int // times that the upload figure was cut
+	Shortages   int // children that the upload no longer fed before they had another parent
 	Yields      int // times that the uplink was left to another upload
 	Chunks      int // played or signed
 	Gaps        int // reported, however long

@@ -3,6 +3,7 @@ package local
 import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tuning"
 )
 
@@ -33,8 +34,15 @@ func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
 	return min(int(upload.Times(1-n.Limits.Reserve)/tuning.Feed(n.Rate, cost)), n.Limits.MaxSlots)
 }
 
+// slotsAt is SlotsIn for the node's own upload, less what other nodes draw from the same ledger.
+func (n *Node) slotsAt(cost float64) int {
+	drawn, leases := n.Account.Beside()
+	slots := n.SlotsIn(n.Uplink.Capacity()-drawn.Times(cost/n.Tuning.FullCost/(1-n.Limits.Reserve)), cost)
+	return max(0, min(slots, n.Allowed(n.Limits.MaxSlots)-leases))
+}
+
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
-func (n *Node) UsualSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost)) }
+func (n *Node) UsualSlots() int { return n.slotsAt(n.Tuning.SlotCost) }
 
 // SafeSlots returns the most that it takes for good: when room is short, and when viewers have lost their parent.
 func (n *Node) SafeSlots() int {
@@ -42,25 +50,22 @@ func (n *Node) SafeSlots() int {
 	if n.Brimful {
 		cost = n.Tuning.FullCost
 	}
-	return max(n.Limits.MinSlots, n.Allowed(n.SlotsIn(n.Uplink.Capacity(), cost)))
+	return max(n.Limits.MinSlots, n.slotsAt(cost))
 }
 
 // MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
-	return max(n.SafeSlots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.FullCost)))
+	return max(n.SafeSlots(), n.slotsAt(n.Tuning.FullCost))
 }
 
-// Carries returns how many children the upload carries when it is full to the brim, with the fraction.
-func (n *Node) Carries() float64 {
-	return float64(n.Uplink.Capacity().Times(1-n.Limits.Reserve)) / float64(max(1, tuning.Feed(n.Rate, n.Tuning.FullCost)))
-}
-
-// MostOnCredit bounds the children of a node whose leaves lend their time. One that cannot feed a child in full keeps none.
-func (n *Node) MostOnCredit() int {
-	if n.MostFed() == 0 {
-		return 0
+// UpdateAccount gives the ledger the present budget, and the present cost of a child.
+func (n *Node) UpdateAccount() {
+	a := n.Account
+	a.Cost, a.Slots = tuning.Feed(n.Rate, n.Tuning.FullCost), n.SafeSlots()
+	a.Ledger.Budget = ledger.Budget{Least: n.Limits.MinSlots, Most: n.Allowed(n.Limits.MaxSlots), Unsure: n.Uplink.Unsure()}
+	if !n.Conns.NAT.Traits().OverTCP {
+		a.Ledger.Budget.Rate = n.Uplink.Capacity().Times(1 - n.Limits.Reserve)
 	}
-	return n.Allowed(n.Limits.MaxSlots)
 }
 
 // Wanted reports whether the tree is full for some viewers that can reach this node.

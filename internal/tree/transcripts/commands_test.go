@@ -168,12 +168,13 @@ func (w *network) join(c command) {
 //	parent=NAME, silent            its present parent, and that nothing comes from that
 //	reach=symmetric                what it says of its NAT
 //	unsettled, lying               it sends no summaries; it does not show its upload
+//	newcomer                       it says that it has not played yet
 //	no-permit                      it joins without one
 //	pestering                      it asks to be timed ten times a second
 //	greedy                         it keeps asking for the last few seconds again
 func (w *network) ask(c command) {
 	h := c.hostOrNew()
-	m := wire.Attach{Try: 1, Self: h.offer(), Lead: c.duration("lead", 0), Silent: c.has("silent")}
+	m := wire.Attach{Try: 1, Self: h.offer(), Lead: c.duration("lead", 0), Silent: c.has("silent"), Newcomer: c.has("newcomer")}
 	for intent, name := range intents {
 		if name == c.text("for") {
 			m.Intent = intent

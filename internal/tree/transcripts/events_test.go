@@ -83,7 +83,7 @@ func (l *log) sent(from, to *host, p *wire.Packet) {
 		l.add(kind, to, "%s asks %s (%s): %s", b, a, intents[to.asked[from]], answers[m.Answer])
 		l.named(from, to, m.Offers)
 	case *wire.Leave:
-		l.add("move", to, "%s asks %s to move%s", a, b, when(m.Urgent, ", urgently"))
+		l.add("move", to, "%s asks %s to move%s", a, b, when(m.Urgent, ", urgently")+when(m.Search, ", and to search everywhere"))
 		l.named(from, to, m.Offers)
 	case *wire.Bye:
 		l.add("close", to, "%s closes its connection to %s%s", a, b, when(m.Failed, ", which failed it"))

@@ -58,7 +58,7 @@ func (s *scripted) Receive(now unit.Instant, p *wire.Packet) {
 			s.probe(now, proofProbes)
 		}
 	case *wire.Bye:
-		s.fed = false
+		s.fed = s.fed && p.Local != s.conn.Name() // others dial it too, in search of a standby
 	}
 }
 

@@ -68,24 +68,25 @@ func (f *finder) callOff(now unit.Instant) {
 
 // onLeave starts a move that the parent asks for, or ends a trial with a candidate that has run out of room.
 func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
+	mustGo := m.Urgent || m.Search
 	if l != f.u.parent.link {
-		if m.Urgent && f.attemptOn(l) != nil && !f.cutOff() {
+		if mustGo && f.attemptOn(l) != nil && !f.cutOff() {
 			f.abandon(now, l)
 		}
 		return
 	}
-	if m.Urgent && f.u.trial.mayFail() {
+	if mustGo && f.u.trial.mayFail() {
 		f.u.trial.fail(now)
 		return
 	}
-	if !f.active || m.Urgent && !f.urgent && f.intent < wire.Rescue {
+	if !f.active || mustGo && !f.urgent && f.intent < wire.Rescue {
 		f.restart(now, wire.Displaced)
 	}
-	if m.Urgent {
+	if mustGo {
 		f.urgent, f.urgedAt, f.u.monitor.lead = true, now, 0
 	}
 	// The only place may be at a peer that failed this node while it was coming back from an outage itself.
-	if m.Urgent && f.intent == wire.Need && len(f.attempts)+len(f.queue) == 0 {
+	if mustGo && f.intent == wire.Need && len(f.attempts)+len(f.queue) == 0 {
 		f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
 	}
 	f.consider(m.Offers...)
@@ -113,7 +114,8 @@ func (f *finder) makeRoom(now unit.Instant) {
 		f.roomAt = 0
 		return
 	}
-	if now < f.roomAt || !f.mayClimb(now) || now < n.Position.CalmUntil {
+	// A move costs time, which a late viewer does not have.
+	if now < f.roomAt || !f.mayClimb(now) || now < n.Position.CalmUntil || u.monitor.late(now) {
 		return
 	}
 	offers := slices.DeleteFunc(append(u.parent.fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool {
@@ -334,15 +336,13 @@ func (f *finder) adopt(now unit.Instant, l *link) {
 	f.pauseOnSlowLine(now)
 	f.urgent, f.backoff, f.retryAt, f.restUntil = false, 0, 0, now.Add(tuning.RestAfterMove)
 	// The peer that gives way to this node gets a slot here, or else the one that this node leaves.
-	adoptsVictim := l.feed.swap && u.down.Children.Staying() < n.Slots()
-	if adoptsVictim {
-		u.down.Children.HoldSlot(now)
-	}
+	// While room is short that one is kept in any case, because this node must go back if the peer cannot move.
+	keepOld := l.feed.swap && (u.down.Children.Staying() >= n.Slots() || n.Position.Short != 0)
 	if old != nil {
 		if trouble == stuck || trouble == slow {
 			f.avoid(now, old)
 		}
-		n.Conns.CloseWith(now, old.Conn, &wire.Bye{Failed: trouble == stuck, Swap: l.feed.swap && !adoptsVictim})
+		n.Conns.CloseWith(now, old.Conn, &wire.Bye{Failed: trouble == stuck, Swap: keepOld})
 	}
 	u.parent.onHeartbeat(now, l, l.feed.heartbeat)
 	u.standby.parentChanged(now)

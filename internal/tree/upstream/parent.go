@@ -18,6 +18,7 @@ type parent struct {
 	last      wire.Contact // the present parent, or the one that was lost
 	others    otherSenders
 	fallbacks local.OfferList // peers outside the parent's subtree
+	ticket    *wire.Ticket    // the newest from an origin that fed this node
 }
 
 // feed is the state of a connection on which the stream has been asked for.
@@ -107,6 +108,12 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 	}
 	if l.feed.heartbeat = m; l != p.link {
 		return
+	}
+	if m.Ticket != nil && l.Peer.ID == n.Conns.OriginID {
+		p.ticket = m.Ticket
+	}
+	if m.Sibling != 0 {
+		u.down.Children.Promise(now, m.Sibling)
 	}
 	news := n.Follow(now, m)
 	// In a large crowd, only those who carry much of it keep the origin to fall back on. It could not answer everyone's dials.

@@ -189,7 +189,10 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		if intent == wire.Join {
 			m.Played = u.player.Played
 		}
-		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
+		m.MaySkip, m.Permit, m.Newcomer = u.finder.maySkip(now), l.Peer.Permit, u.claim.newcomer()
+		if intent == wire.Need && l.Peer.ID == u.node.Conns.OriginID {
+			m.Ticket = u.parent.ticket
+		}
 		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
 		} else if m.Head != 0 && u.player.TwoOrigins {

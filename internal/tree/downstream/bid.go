@@ -1,0 +1,191 @@
+package downstream
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/tree/ledger"
+	"umbra/internal/tree/promotion"
+	"umbra/internal/tuning"
+)
+
+// bid is one request for the stream, while it is being judged.
+type bid struct {
+	*Children
+	*wire.Attach
+	now   unit.Instant
+	asker *wire.Contact
+}
+
+// judge returns the terms on which the asker gets a lease, and the child that holds its room, if one does.
+func (b *bid) judge() (ledger.Terms, *child) {
+	book := b.node.Account.Ledger
+	moving := int(book.Overdraft() / b.node.Account.Cost)
+	switch {
+	case b.node.Quitting || b.Len() >= wire.MaxSeat:
+		return ledger.Refused, nil
+	case b.room() > 0 && (b.favoured() || b.Intent != wire.Join && b.promisedTo(b.asker.ID, b.Intent) >= 0):
+		return ledger.InBudget, nil
+	case b.node.Position.OnTrial && b.Intent != wire.Join && !b.Newcomer && !b.orphaned(): // it would give up a place for one that may not last
+		return ledger.Refused, nil
+	case moving-b.room() <= b.movesAtOnce() && b.hasSlot():
+		return ledger.InBudget, nil
+	case b.favoured():
+		return inPlaceOf(ledger.Adopting, b.firstToGo(func(ch *child) bool { return !ch.onTrial() && ch.lease.Predecessor() == nil }))
+	}
+	if holder := b.standIn(b.now, b.asker.ID, b.Ticket); holder != nil && b.orphaned() && b.room() <= 0 {
+		return ledger.Reclaiming, holder
+	}
+	if holder := b.firstToGo(b.isOwedBy); holder != nil && b.room() <= 0 {
+		return ledger.Pressing, holder
+	}
+	switch {
+	case b.mayBorrow():
+		return ledger.OnCredit, nil
+	case moving > b.movesAtOnce():
+		return ledger.Refused, nil
+	case b.room() < 0 && b.adoptee() != nil:
+		return ledger.Adopting, b.adoptee()
+	case b.Lead > 0: // the asker is still being fed, so it takes nothing from anyone
+		return ledger.Refused, nil
+	case moving-b.room() > b.movesAtOnce() || !book.Fits() || moving > 0 && b.backlogged(b.now) && b.Intent != wire.Join:
+		return ledger.Refused, nil
+	}
+	holder, idle := b.weakestMovable(b.asker), moving < b.movesAtOnce()
+	switch {
+	case holder != nil && b.addsRoom(holder) && (idle || b.Rank.Slots > 1):
+		return ledger.Adopting, holder
+	case holder != nil && idle && b.climbsPast(holder):
+		return ledger.Exchanging, holder
+	case b.node.Account.Booked() > b.node.MostFed(): // a leaf that went would take its credit along
+		return ledger.Refused, nil
+	}
+	return inPlaceOf(ledger.Pressing, b.firstToGo(b.outweighs))
+}
+
+func inPlaceOf(t ledger.Terms, holder *child) (ledger.Terms, *child) {
+	if holder == nil {
+		return ledger.Refused, nil
+	}
+	return t, holder
+}
+
+// rank returns the asker's rank, before the terms of its lease have a say.
+func (b *bid) rank() ledger.Rank {
+	r := ledger.Rank{Claim: ledger.Plain, Size: int(b.Rank.Size), Slots: int(b.Rank.Slots), Age: b.Rank.Age}
+	switch {
+	case b.Intent == wire.Join:
+		r.Claim, r.Size = ledger.Joining, 0
+	case b.Intent == wire.Climb:
+		r.Size = 0
+	case b.Intent == wire.Need && r.Slots > 2:
+		r.Claim = ledger.BringsRoom
+	}
+	return r
+}
+
+// orphaned reports whether the asker has played, and has no other feed.
+func (b *bid) orphaned() bool { return b.Intent >= wire.Rescue && b.Lead == 0 && !b.Newcomer }
+
+// heavy reports whether the asker is an orphan with others below it, for which a leaf may have to go. That is only its word, so it is believed only now and then.
+func (b *bid) heavy() bool {
+	return b.orphaned() && b.Rank.Size > 1 && b.now.Sub(b.displacedAt) >= tuning.EvictEvery
+}
+
+// favoured reports whether the asker is the stronger origin, and has no feed. It always gets a slot, and adopts the child that had it.
+func (b *bid) favoured() bool {
+	return b.Intent >= wire.Rescue && b.asker.ID == b.node.Favoured && !b.asker.ID.IsZero()
+}
+
+// hasSlot reports whether there is a free slot that the asker may have. A viewer that must move may have any that the
+// upload feeds, whatever permits are out for it. But headroom that children are catching up with goes only to one in need.
+func (b *bid) hasSlot() bool {
+	n, now := b.node, b.now
+	free := b.free(now) > 0 && b.Len() <= n.SafeSlots()
+	switch {
+	case b.Intent == wire.Join:
+		needed := now < b.neededUntil && n.Position.Short|n.Bulletins.Passed().Short != 0
+		return free && (b.Rank.Slots > 0 || !needed && !b.catchingUp(now)) && n.Permits.Redeem(now, b.Permit)
+	case b.Intent == wire.Climb:
+		return free && b.deprived() == 0
+	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)) || b.Lead == 0 && !b.backlogged(now):
+		return b.room() > min(1, len(b.promises))
+	case b.Intent >= wire.Rescue:
+		return b.unused(now) > 0 && b.Len() <= n.SafeSlots()
+	}
+	return free
+}
+
+// mayBorrow reports whether the asker may be fed on credit: the tree is full for it, and it is in need or has others below it.
+// One that could adopt a child does better to add its room.
+func (b *bid) mayBorrow() bool {
+	n := b.node
+	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || n.Bulletins.Passed().Full == 0 || len(b.promises) > 0 {
+		return false
+	}
+	inHand := b.leafDelay
+	if b.Head != 0 {
+		inHand -= n.Store.Behind(n.Store.From(b.Head))
+	}
+	needy := b.orphaned() && b.Intent == wire.Need && b.Rank.Size <= 1 && (b.Rank.Slots == 0 || b.Self.Room == 0 || b.room() > 0)
+	return (needy || b.heavy()) && n.Account.MayLend(b.rank(), inHand)
+}
+
+// adoptee returns the leaf that gives its place to a peer which brings room, on a relay that is living on credit. That is the
+// leaf which is least late, because the newcomer will have only new slices. Without this, a tree full of loans could not grow.
+func (b *bid) adoptee() (leaf *child) {
+	for _, ch := range b.list {
+		if ch.staying() && ch.leaf() && ch.movable(b.asker) && b.addsRoom(ch) && (leaf == nil || ch.out.Head() > leaf.out.Head()) {
+			leaf = ch
+		}
+	}
+	return leaf
+}
+
+// addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.
+func (b *bid) addsRoom(holder *child) bool {
+	if b.Intent != wire.Join && b.Intent != wire.Need || b.Self.Room == 0 {
+		return false
+	}
+	if b.Intent == wire.Join && (!b.mayTry(b.now, &b.Self.Contact) || !promotion.MaySink(&holder.rank, b.node.Position.Depth())) {
+		return false
+	}
+	// One slot only makes room for the joiner itself. That is not worth the time of children that have none to spare.
+	if b.Intent == wire.Join && b.Rank.Slots <= 1 && (b.catchingUp(b.now) || b.room() < 0) {
+		return false
+	}
+	// A late branch would first need all that it lacks, because the joiner will have only new slices.
+	if store := b.node.Store; b.Intent == wire.Join && holder.rank.Size > 1 && store.Behind(holder.out.Next(store)) > tuning.PriorityBacklog {
+		return false
+	}
+	return holder.rank.Size == 1 && b.Rank.Slots > holder.rank.Slots || b.node.Position.Tight && b.Rank.Slots > holder.rank.Slots+1
+}
+
+// climbsPast reports whether an asker that has a place is better for the tree than a child.
+// A displaced peer leaves no slot for the child, so in a full tree it must have one of its own.
+func (b *bid) climbsPast(holder *child) bool {
+	return (b.Intent == wire.Climb || b.Intent == wire.Displaced && (b.node.Position.Full == 0 || b.Self.Room > 0)) && !b.Newcomer && !b.deprived().Has(nat.ClassOf(&holder.link.Peer.Contact)) &&
+		b.mayDisplace(b.now) && !b.catchingUp(b.now) && promotion.Outranks(&b.Rank, &holder.rank, b.node.Tuning.Probation)
+}
+
+// deprived returns the short and scarce classes that can reach this node, and not the slot that a climber would leave.
+func (b *bid) deprived() wire.ReachClasses {
+	self := b.node.Conns.NAT.Self()
+	return (b.node.Position.Short | b.node.Position.Scarce) & nat.ServedBy(&self) &^ nat.ServedBy(&b.Parent)
+}
+
+// outweighs reports whether a child must search for another place, for an orphan that has found none and has others below it.
+func (b *bid) outweighs(holder *child) bool {
+	if nat.NeedsOpen(&holder.link.Peer.Contact) && !nat.NeedsOpen(b.asker) && !b.node.Position.Short.Has(nat.ClassOf(b.asker)) {
+		return false // the orphan has room elsewhere, and the child may have none
+	}
+	return b.heavy() && holder.settled() && b.rank().Outweighs(holder.lease.Rank())
+}
+
+// isOwedBy reports whether a child won its place with room that it no longer brings, and the asker was watching before that. Ages are told in whole seconds.
+func (b *bid) isOwedBy(holder *child) bool {
+	return b.Intent >= wire.Displaced && b.Lead == 0 && !b.Newcomer &&
+		holder.lease.Rank().Claim == ledger.Owed && b.Rank.Age+time.Second > b.now.Sub(holder.lease.Since())
+}

@@ -1,0 +1,127 @@
+package downstream
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// The ledger says what room is free. This file says how much of that has been shown to be spare, which is all that a joiner may have.
+
+// A promise keeps a slot for one side of an exchange of places.
+type promise struct {
+	to    identity.Tag // zero stands for any displaced peer
+	until unit.Instant
+}
+
+// Promise keeps a slot for the peer whose place this node is taking. Each heartbeat renews that, until the peer has moved.
+func (cs *Children) Promise(now unit.Instant, to identity.Tag) {
+	cs.promises = slices.DeleteFunc(cs.promises, func(p promise) bool { return p.to != 0 })
+	if cs.count(func(ch *child) bool { return ch.id().Tag() == to }) == 0 && cs.room() > 0 {
+		cs.promises = append(cs.promises, promise{to, now.Add(tuning.HoldSlotFor)})
+	}
+}
+
+// keepForExchange keeps the slot of a child that has climbed, for the peer whose place it takes. While room is short, it waits
+// until the exchange is sure to be over, in case the child must come back.
+func (cs *Children) keepForExchange(now unit.Instant) {
+	lasts := tuning.HoldSlotFor
+	if cs.node.Position.Short != 0 {
+		lasts += tuning.MoveTime
+	}
+	if len(cs.promises) <= cs.movesAtOnce() {
+		cs.promises = append(cs.promises, promise{until: now.Add(lasts)})
+	}
+}
+
+// promisedTo returns the index of a promise that an asker may take up, or -1.
+func (cs *Children) promisedTo(id identity.ID, intent wire.Intent) int {
+	return slices.IndexFunc(cs.promises, func(p promise) bool { return p.to == id.Tag() || p.to == 0 && intent == wire.Displaced })
+}
+
+// noteUpload keeps joiners off the slots that an upload has lately failed to feed.
+func (cs *Children) noteUpload(now unit.Instant) {
+	n := cs.node
+	if fed := n.MostFed(); n.Uplink.Reduced() && float64(fed) < tuning.DoubtBelow*float64(cs.Len()) {
+		if now >= cs.doubtedUntil || fed < cs.delivered {
+			cs.delivered = fed
+		}
+		cs.doubtedUntil = now.Add(tuning.DoubtUploadFor)
+	}
+}
+
+// free returns the slots that joiners and climbers may have.
+func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
+
+// unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
+func (cs *Children) unused(now unit.Instant) int {
+	free := cs.node.Slots() - len(cs.list)
+	if cs.backlogged(now) {
+		free = min(free, max(1, cs.node.UsualSlots())-len(cs.list))
+	}
+	if now < cs.doubtedUntil {
+		free = min(free, cs.delivered-cs.Staying())
+	}
+	if now < cs.neededUntil {
+		return free - max(1, len(cs.promises))
+	}
+	return free - len(cs.promises)
+}
+
+// room returns the slots that an orphan may have.
+func (cs *Children) room() int { return cs.node.SafeSlots() - cs.node.Account.Booked() }
+
+// overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
+func (cs *Children) overbooked() bool {
+	return len(cs.list) > cs.node.SafeSlots() && len(cs.list)-cs.count((*child).suspect) > cs.node.SafeSlots()
+}
+
+func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
+
+// noteBacklog looks for a child that is far behind this node, and so close to losing chunks. Its
+// handicap wears off, so that its siblings fall a little behind and it catches up that much sooner.
+// A newcomer's first chunk does not count, nor does a child that its own downlink holds back.
+func (cs *Children) noteBacklog(now unit.Instant) {
+	store := cs.node.Store
+	for _, ch := range cs.list {
+		limit := tuning.PriorityBacklog
+		if ch.rank.Size <= 1 {
+			limit *= 2
+		}
+		counts := ch.staying() || ch.rank.Size > 1 && !ch.lease.MustGo() && !ch.suspect() // a branch that is only invited may well stay
+		if next := ch.out.Next(store); next != nil && counts && !ch.path.Limited(now) && store.Behind(next) > limit {
+			cs.backloggedUntil = now.Add(tuning.BacklogLingers)
+			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
+			ch.easedAt = now
+		}
+	}
+}
+
+// noteLateChild looks for a child that trails the origin by much, whatever the cause. The node itself trails it by own.
+func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
+	store := cs.node.Store
+	late := func(ch *child) bool {
+		return ch.counts() && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
+	}
+	if !cs.node.Position.Tight || !slices.ContainsFunc(cs.list, late) {
+		return
+	}
+	if now >= cs.lateUntil {
+		cs.lateSince = now
+	}
+	cs.lateUntil = now.Add(tuning.LateChildLingers)
+}
+
+// beyondHelp reports whether a child's own line cannot carry the stream. A fault in this node's uplink would look the same, so that must be sound.
+func (cs *Children) beyondHelp(now unit.Instant, ch *child) bool {
+	return ch.path.TooNarrow(now) && ch.rank.Size <= 1 && !cs.node.Uplink.Reduced()
+}
+
+// catchingUp reports whether a child is late, and has not been for so long that it will stay so. It then needs all the spare upload.
+func (cs *Children) catchingUp(now unit.Instant) bool {
+	return now < cs.lateUntil && now.Sub(cs.lateSince) < tuning.LateChildKeepsAll
+}
