@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed(t *testing.T) {
@@ -27,6 +29,14 @@ func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed
 	}
 	o.refused("was kept", "get", link, "--out", out, "--replace")
 	o.refused("unknown whether", "ls", link, "--name", "later")
+	const lost = "east/lights/0.fits"
+	must(t, os.Remove(filepath.Join(out, lost)))
+	later := time.Now().AddDate(20, 0, 0) // a correction has a later date than any frame before it
+	must(t, os.Chtimes(filepath.Join(out, item), later, later))
+	o.tool(dir, "rclone", o.documented("rclone copy", o.keepers[0].HTTP)...)
+	if !bytes.Equal(contentsOf(t, out)[lost], o.files[lost]) {
+		t.Error("rclone has not copied the file that was missing")
+	}
 	if files := contentsOf(t, out); string(files[item]) != "corrected" || files["east/later"] == nil {
 		t.Fatal("a file was replaced or deleted")
 	}
@@ -104,4 +114,34 @@ func TestAWithdrawnFileLeavesTheSizeAndIsNamedWhereItWasFetched(t *testing.T) {
 	if got := size(); got != before {
 		t.Errorf("the size is %d again, and was %d", got, before)
 	}
+}
+
+func TestARestartBeforeTheFirstKeeperNeedsNoVouchingButASnapshotOfThatTimeDoes(t *testing.T) {
+	t.Parallel()
+	o, dir := &observatory{t: t, origin: startOrigin(t)}, t.TempDir()
+	station, frame, snapshot := filepath.Join(dir, "station"), filepath.Join(dir, "frame"), filepath.Join(dir, "snapshot")
+	archiveText(t, "authorise", o.origin.Link, "--data", o.origin.data, "--telescope", "east", "--out", station)
+	writeOld(t, frame, []byte{1})
+	o.origin.stop()
+	folder := filepath.Join(o.origin.data, "archive")
+	must(t, os.CopyFS(snapshot, os.DirFS(folder)))
+	must(t, os.RemoveAll(filepath.Join(snapshot, "seal"))) // so nothing shows that it is a copy
+	o.origin = o.origin.restart()
+	o.keepers = startKeepers(t, o.origin, 3)
+	archiveText(t, "add", "--station", station, frame)
+	o.refused("the archive has no such item", "ls", o.origin.Link, "east/other")
+
+	for _, n := range append(o.keepers, o.origin) {
+		n.stop()
+	}
+	must(t, os.RemoveAll(folder))
+	must(t, os.Rename(snapshot, folder))
+	o.origin = o.origin.restart()
+	startKeepers(t, o.origin, 3)
+	eventually(t, "the origin to hold the station back", func() bool {
+		var status struct{ Warnings []struct{ Code string } }
+		o.origin.getJSON("/status", &status)
+		return strings.Contains(fmt.Sprint(status), "archive-stations-held")
+	})
+	o.refused("unknown whether", "ls", o.origin.Link, "east/frame")
 }

@@ -218,6 +218,13 @@ func TestWgetKeepsOddNames(t *testing.T) {
 		}
 	}
 	archiveText(t, "verify", o.origin.Link, "--dir", filepath.Join(dir, "mirror"))
+
+	published := archiveCommand(t, 0, "publish", "--data", o.origin.data, "--title", "Corona", "--author", "East", "--licence", "CC0")
+	edition, wget := published[len(published)-1], o.documented("wget", o.keepers[0].HTTP)
+	wget[len(wget)-1], dir = o.keepers[0].HTTP+"/archive/edition/"+filepath.Base(edition.Link)+"/", t.TempDir()
+	o.tool(dir, "wget", append(wget, "--cut-dirs=3")...)
+	o.tool(filepath.Join(dir, "mirror"), "sha256sum", "-c", "SHA256SUMS")
+	archiveText(t, "verify", edition.Link, "--dir", filepath.Join(dir, "mirror"))
 }
 
 func TestTheDocumentedSyncFollowsAFileWhoseNameBecomesAFolders(t *testing.T) {

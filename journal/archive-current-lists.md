@@ -30,11 +30,41 @@ That doubt is now a field of the checkpoint, so keepers pass it on when the orig
 - **An origin that restarts before it has any keeper** confirms no list until its operator vouches for it once. Its disk could be a snapshot, which looks like the disk itself. Its lists are dated meanwhile, so they can still be fetched.
 - **Closing is permanent.** A keeper that has the last checkpoint may never hear anything later, so a reopening would bring the bug back.
 - **WebDAV gets 503, and pages of links do not.** A peer cannot tell `rclone sync` from `rclone copy`. We considered adding a folder that always fails, since rclone deletes nothing after an error. It would still overwrite a correction.
+  So `rclone copy --update` has a folder of its own, `/archive/copy/`. Without it, rclone could not fetch an unclosed archive whose origin is gone.
   wget deletes nothing, and sends its file's date, so the peer refuses just the downloads that would go back in time. `rclone sync --http-url`, which the manual rules out, is protected only by the next point.
 - **A peer remembers what it has served:** the checkpoints, and the places of the signed entries that keepers showed it. It does not remember keepers' claims, or one liar could block it for good.
   Nor does it remember an entry that only the origin showed, which may never reach a keeper.
 - **Links and `get`'s folder remember nothing.** Both were planned. With the rule above they would prevent no further loss, and only turn "dated" into "short".
   A link would grow by about 20 characters for each log, and change each second of a show.
+
+## Closing in two steps
+
+At first `close` signed its checkpoint and told three hosts. With three keepers off it exited with 0, and an origin that had missed it could add files among those three.
+Waiting for more keepers after signing would not have helped, because the first keeper says "closed" at once, whatever the command's exit status.
+
+So a record now ends all adding first, and is spread [as a revocation is](sure-decisions.md). The origin then reads what others archived until then, and only then signs the checkpoint.
+Keepers enforce the record by acknowledging nothing. A revocation needs only the origin's check of stations, but that check is not made for chunks, the operator's own files or a newly authorised station.
+
+| Option for keepers that are off | Outcome |
+| --- | --- |
+| Always need all but two | An archive of a hundred volunteers could never be closed. |
+| Let `vouch` excuse them | Not built. It speaks of the past, and an operator who vouched while setting up has promised nothing about later origins. |
+| `--last-origin` | Built. The operator states the one fact that no program can know. |
+
+## How old "current" may be
+
+One of two origins called its list current for 9 s after it had last read the other, and a peer used a search again for up to 10 s. In that time a sync could delete a file that `add` had called archived.
+Now "current" means that the list has all that was archived before the question, and the judge in `e2e/promises` allows no slack. The options were compared by argument.
+
+| Option | Outcome |
+| --- | --- |
+| Call a file archived only 9 s later, while the other origin is silent | Not built. It would slow every station after a takeover. |
+| Never confirm while the other origin is silent | Not built. No mirror could sync after a takeover. |
+| Read the other origin, or all but two keepers, after each question | Built. Readers share a reading, and there are at most five a second. Beyond about 70 keepers it takes too long, and the list is only dated. |
+| A new search for each HTTP request | Not built. A search may call every keeper, and rclone makes a request for each folder. |
+| Ask the origin whether a kept search still holds | Built. It is one small call, or two during a show, at most 20 times a second. Downloads of listed files skip it. |
+
+The list of chunks is not checked again, since it changes each second. It is current only for the request that caused its search.
 
 ## One keeper's word
 

@@ -113,6 +113,7 @@ files. An edition cannot be changed, and its files can no longer be withdrawn.`,
 
 func newArchiveClose() *cobra.Command {
 	var flags curateFlags
+	var lastOrigin bool
 	cmd := &cobra.Command{
 		Use:   "close --data DIR",
 		Short: "Declare the archive complete, permanently, so that mirrors can sync with the origin off",
@@ -120,10 +121,11 @@ func newArchiveClose() *cobra.Command {
 
 Until then only a running origin can confirm that a list has everything. Afterwards
 nothing can be added, withdrawn, marked or published, and no further show is archived.
-It cannot be undone, so run it last, before you switch the origin off for good.`,
+It cannot be undone, so run it last, before you switch the origin off for good.
+All but two of the keepers' hosts must answer, so that no other origin can miss it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := flags.curate(cmd, archive.Curation{Close: true}, nil)
+			err := flags.curate(cmd, archive.Curation{Close: true, LastOrigin: lastOrigin}, nil)
 			if err == nil {
 				flags.print(cmd, map[string]string{"event": "closed"}, "The archive is closed, and at least three hosts know it. The origin can be switched off.")
 			}
@@ -131,6 +133,7 @@ It cannot be undone, so run it last, before you switch the origin off for good.`
 		},
 	}
 	flags.add(cmd)
+	cmd.Flags().BoolVar(&lastOrigin, "last-origin", false, "need only three hosts, because no backup origin and no older copy of DIR will ever run")
 	return cmd
 }
 

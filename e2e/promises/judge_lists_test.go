@@ -43,6 +43,9 @@ func (r *record) covers(said coverage, c claim) bool {
 // item had to be fetchable, whatever the answer's spans. It is also so if the item
 // was archived inside those spans, however many of its holders are down.
 func (r *record) mustKnow(c claim, question span, said coverage) bool {
+	if r.vouchesFor(c, question, said) {
+		return true
+	}
 	if c.by != nil && r.covers(said, c) && !r.mayBeWithdrawn(c.Item, question) {
 		lost := slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
 		if said.stated || c.at <= question.from && !lost {
@@ -50,6 +53,11 @@ func (r *record) mustKnow(c claim, question span, said coverage) bool {
 		}
 	}
 	return r.fetchable(c, question)
+}
+
+// vouchesFor reports whether an answer calls itself current, and so must know of a claim whatever has happened to its holders.
+func (r *record) vouchesFor(c claim, question span, said coverage) bool {
+	return (said.closed || said.current && c.at <= question.from) && !r.mayBeWithdrawn(c.Item, question)
 }
 
 // mayBeWithdrawn reports whether the operator had begun to withdraw an item by the end of a question.
@@ -84,7 +92,7 @@ func (r *record) judgeListings(v *verdict) {
 			if listed[item] = true; !added[item] && !(l.chunks && isChunk(item)) {
 				v.add("false list", "%s lists %s, which nobody added", l.by, item)
 			}
-			if command, ok := r.withdrawn[item]; ok && command.to < l.from && !l.cached {
+			if command, ok := r.withdrawn[item]; ok && command.to < l.from && (!l.cached || l.current) {
 				v.add("withdrawn in vain", "%s, at %.1f s, lists %s, which was withdrawn at %.1f s", l.by, l.from.Seconds(), item, command.to.Seconds())
 			}
 		}
@@ -93,7 +101,12 @@ func (r *record) judgeListings(v *verdict) {
 			question.from -= freshLimit
 		}
 		for _, c := range r.claims {
-			if l.whole && (c.Seq == 0 || l.chunks) && !listed[c.Item] && r.mustKnow(c, question, l.coverage) {
+			lacks := l.whole && (c.Seq == 0 || l.chunks) && !listed[c.Item]
+			if lacks && r.vouchesFor(c, l.span, l.coverage) {
+				v.add("not current", "%s, from %.1f to %.1f s, calls itself current, and lacks %s of %.1f s", l.by, l.from.Seconds(), l.to.Seconds(), c.Item, c.at.Seconds())
+				break
+			}
+			if lacks && r.mustKnow(c, question, l.coverage) {
 				v.add("short list", "%s, from %.1f to %.1f s, lacks %s of %.1f s, and is complete for %v", l.by, l.from.Seconds(), l.to.Seconds(), c.Item, c.at.Seconds(), l.runs)
 				break
 			}

@@ -158,6 +158,19 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 			list(r, 8, true)
 			r.listings[0].coverage, r.listings[0].cached = upTo(6), true
 		}},
+		{"a page's list of a moment ago as current", "not current", func(r *record, _ *life) {
+			list(r, 8, true)
+			r.listings[0].coverage, r.listings[0].cached = upTo(6), true
+			r.listings[0].current = true
+		}},
+		{"a current list without a file whose holders are down", "not current", func(r *record, _ *life) {
+			failFetch(r, 3)
+			list(r, 10, true)
+			r.listings[0].coverage = upTo(6)
+			r.listings[0].current = true
+		}},
+		{"a current list begun before the file", "", func(r *record, _ *life) { list(r, 6, true); r.listings[0].current = true }},
+		{"a file after a closed list", "not current", func(r *record, _ *life) { list(r, 6, true); r.listings[0].closed = true }},
 		{"a page's list as of long ago", "short list", func(r *record, _ *life) {
 			list(r, 14, true)
 			r.listings[0].coverage, r.listings[0].cached = upTo(6), true

@@ -21,6 +21,7 @@ func (w *world) readCoverage(answer []byte) (c coverage) {
 	var keys map[string]json.RawMessage
 	var runs []struct{ From, To time.Time }
 	c.stated = json.Unmarshal(answer, &keys) == nil && json.Unmarshal(keys["complete_for"], &runs) == nil
+	c.current, c.closed = string(keys["current"]) == "true", string(keys["closed"]) == "true"
 	for _, run := range runs {
 		c.runs = append(c.runs, span{run.From.Sub(w.began), run.To.Sub(w.began)})
 	}
@@ -131,6 +132,7 @@ func (w *world) download(ctx context.Context, p *peer, c claim, from int) {
 		f.failure = fmt.Sprintf("the page of %s gave status %d and %d bytes: %v", p.name, status, len(body), err)
 		if f.unknown {
 			f.coverage, f.failure = w.readSpans(body), fmt.Sprintf("the page of %s said %q", p.name, body)
+			f.current = status == http.StatusNotFound
 		}
 	}
 	w.write(func(time.Duration) { w.fetches = append(w.fetches, f) })

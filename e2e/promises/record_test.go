@@ -121,7 +121,9 @@ type count struct {
 // coverage is what a list, or a "no such item", says that it is complete for.
 type coverage struct {
 	stated bool
-	runs   spans // one for each run of the origin, by that run's clock
+	// current says that it has all that was archived before the question, and closed that nothing ever will be.
+	current, closed bool
+	runs            spans // one for each run of the origin, by that run's clock
 	// asOf is the time up to which it calls itself complete, and newestAsOf that up to which it calls a file the newest version.
 	asOf, newestAsOf *time.Duration
 }

@@ -70,6 +70,8 @@ type Config struct {
 	Dir string // the data folder
 	// Disk, if set, is used in place of the archive's folder in Dir.
 	Disk disk.FS
+	// TempDir, if set, is where an origin keeps one small file that must not be restored along with Dir.
+	TempDir string
 	// CheckDir, if set, fails while the data folder's drive is away.
 	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.
@@ -192,14 +194,22 @@ func (o ownIndex) suggestKeepers() {
 	}
 }
 
+// state must be read before the catalogue is.
+func (o ownIndex) state(ctx context.Context) rpc.SyncState {
+	current := o.Freshness.Confirm != nil && o.Freshness.Confirm(ctx, o.remote.ConfirmPatience())
+	state := o.Freshness.SyncState(nil)
+	state.Current = current
+	return state
+}
+
 func (o ownIndex) view(ctx context.Context) (*client.View, error) {
 	o.suggestKeepers()
-	return o.remote.OwnView(ctx, o.Catalogue, o.Freshness.SyncState(nil))
+	return o.remote.OwnView(ctx, o.Catalogue, o.state(ctx))
 }
 
 func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	o.suggestKeepers()
-	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.Freshness.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
+	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.state(ctx), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
 // reopenPause is the wait between attempts to open an archive whose disk fails.

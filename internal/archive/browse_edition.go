@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -18,11 +19,29 @@ import (
 
 const sumsFile = client.SumsFile
 
-// openedEdition is an edition with its files in the order of their names on disk.
 type openedEdition struct {
 	id edition.ID // is set even if it could not be opened
 	*edition.Edition
-	files []namedItem
+	plain, forWget func() editionNames
+}
+
+// editionNames are the names that an edition's files get on disk.
+type editionNames struct {
+	names []string    // in the edition's order
+	files []namedItem // in the order of those names
+}
+
+// namesIn returns a function that names an edition's files once, when it is first called.
+func namesIn(e *edition.Edition, adapt func(string) string) func() editionNames {
+	return sync.OnceValue(func() editionNames {
+		n := editionNames{names: e.Names()}
+		for i, name := range n.names {
+			n.names[i] = adapt(name)
+			n.files = append(n.files, namedItem{e.Items[i], n.names[i]})
+		}
+		slices.SortFunc(n.files, func(a, b namedItem) int { return strings.Compare(a.as, b.as) })
+		return n
+	})
 }
 
 // openEdition keeps the edition that was asked for last. One never changes.
@@ -37,10 +56,7 @@ func (s *browser) openEdition(ctx context.Context, archive httpSource, text stri
 			if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
 				return e, err
 			}
-			for i, name := range e.Names() {
-				e.files = append(e.files, namedItem{e.Items[i], name})
-			}
-			slices.SortFunc(e.files, func(a, b namedItem) int { return strings.Compare(a.as, b.as) })
+			e.plain, e.forWget = namesIn(e.Edition, func(name string) string { return name }), namesIn(e.Edition, client.ForWget)
 			return e, nil
 		})
 		switch {
@@ -59,16 +75,20 @@ func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive 
 	if err != nil {
 		return err
 	}
-	wanted := r.PathValue("path")
+	wanted, naming := r.PathValue("path"), e.plain
+	if isWget(r) && client.ForWget(wanted) == wanted { // it may also be given a file's plain address
+		naming = e.forWget
+	}
+	named := naming()
 	own := func(name string) ([]byte, child) {
 		content := e.File
 		if name == sumsFile {
-			content = e.Sums()
+			content = e.Sums(named.names)
 		}
 		return content, child{name, head{int64(len(content)), catalogue.Nanos(e.Published)}}
 	}
-	first, isFile := slices.BinarySearchFunc(e.files, wanted, func(f namedItem, name string) int { return strings.Compare(f.as, name) })
-	switch rest := e.files[first:]; {
+	first, isFile := slices.BinarySearchFunc(named.files, wanted, func(f namedItem, name string) int { return strings.Compare(f.as, name) })
+	switch rest := named.files[first:]; {
 	case wanted == edition.FileName || wanted == sumsFile:
 		if content, file := own(wanted); r.Method == methodPropfind {
 			writeProperties(w, r, file, nil)
@@ -102,7 +122,7 @@ func (s *browser) serveOfEdition(w http.ResponseWriter, r *http.Request, archive
 		return s.serveInFolder(w, r, archive, it, name)
 	}
 	// The view is quick, but has no chunks, and no file that another origin withdrew without knowing of the edition.
-	_, versions, _, _ := s.page(r.Context(), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{it.Path()}}, Limit: defaultLimit})
+	_, versions, _, _ := s.page(allowLag(r.Context()), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{it.Path()}}, Limit: defaultLimit})
 	listed := slices.DeleteFunc(versions, func(other catalogue.Item) bool { return other.Hash != it.Hash })
 	if len(listed) == 0 {
 		var err error

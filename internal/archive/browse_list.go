@@ -31,13 +31,17 @@ type listing struct {
 }
 
 type coveredList struct {
-	items  []catalogue.Item
-	report catalogue.CoverageReport
+	items    []catalogue.Item
+	coverage catalogue.Coverage
+	short    bool
+	began    time.Time
 }
 
 // get keeps a list that was slow to fetch for longer, since a replay needs it several times before it plays.
 // Unlike a view, it is used only for the show, which just grows, and its report says as of when it is complete.
 func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
+	asked := time.Now()
+	l.forgetIf(func(kept coveredList) bool { return len(kept.items) == 0 && kept.lapsedBy(asked) }) // a page must tell "no show yet" from "unknown"
 	list, err := l.recent.get(life+time.Duration(l.extra.Load()), func() (coveredList, error) {
 		started := time.Now()
 		items, coverage, err := client.ListCovered(ctx, archive.Fetcher.Index, l.filter)
@@ -50,13 +54,41 @@ func (l *listing) get(ctx context.Context, archive httpSource, life time.Duratio
 		if short && len(items) > 0 {
 			err = ctx.Err()
 		}
-		return coveredList{items, coverage.Report(short)}, err
+		return coveredList{items, coverage, short, started}, err
 	})
-	return list.items, list.report, err
+	if list.lapsedBy(asked) {
+		list.coverage.Current = false
+	}
+	return list.items, list.coverage.Report(list.short), err
 }
 
+// lapsedBy reports whether the list was current, and the show may have grown between its search and a later time.
+func (l coveredList) lapsedBy(at time.Time) bool {
+	return l.coverage.Current && !l.coverage.Closed && l.began.Before(at)
+}
+
+type mayLag struct{}
+
+// allowLag is for a request that only fetches a file. That claims nothing about other files, so the origin need not be asked each time.
+func allowLag(ctx context.Context) context.Context { return context.WithValue(ctx, mayLag{}, true) }
+
+// view may use an earlier search. If that calls itself current, the origin must confirm it again.
 func (s *browser) view(ctx context.Context, archive httpSource) (*client.View, error) {
-	return s.files.get(listingLife, func() (*client.View, error) { return archive.View(ctx) })
+	search := func() (*client.View, error) {
+		began := time.Now()
+		view, err := archive.View(ctx)
+		if err == nil {
+			view.Began = began
+		}
+		return view, err
+	}
+	asked := time.Now()
+	view, err := s.files.get(listingLife, search)
+	if err != nil || !view.Coverage.Current || ctx.Value(mayLag{}) == true || view.StillCurrent(ctx, asked) {
+		return view, err
+	}
+	s.files.forgetIf(func(kept *client.View) bool { return kept == view })
+	return s.files.get(listingLife, search)
 }
 
 // page answers a query. If the view's keeper has gone, it tries another.

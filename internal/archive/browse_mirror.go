@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -18,6 +19,9 @@ import (
 
 // mirrorSystem's rules give the names in folders. Mirroring tools adapt a name to their own drive.
 const mirrorSystem = "linux"
+
+// copyFolder has the same files for a WebDAV client that deletes none and keeps later ones, so its list need not be current.
+const copyFolder = "/archive/copy/"
 
 // namesFor is client.Names for a reader that cannot be told of a doubt, so a version that only may be the newest does not get the plain name.
 func namesFor(system string, items []catalogue.Item) []string {
@@ -32,6 +36,8 @@ func namesFor(system string, items []catalogue.Item) []string {
 
 // childOf returns what a path is called in a folder above it: a file's name, or a folder's with its slash.
 func childOf(path string, depth int) string { return strings.SplitAfter(path, "/")[depth] }
+
+func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") }
 
 // headOf dates a correction by when it took the name, since it may have the size and the time of the frame that it replaces.
 func headOf(it catalogue.Item) head { return head{it.Size, cmp.Or(it.ReplacedAt, it.Time)} }
@@ -49,8 +55,8 @@ func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Que
 	case err != nil:
 	case view.MayBeShort:
 		err = client.ErrMayBeShort
-	case r.Method == methodPropfind && !view.Coverage.Current:
-		err = fmt.Errorf("%w. A sync could delete newer files, so copy with 'umbra archive get' or wget", client.ErrNotCurrent)
+	case r.Method == methodPropfind && !view.Coverage.Current && !strings.HasPrefix(r.URL.Path, copyFolder):
+		err = fmt.Errorf("%w. A sync could delete newer files, so use 'rclone copy --update' on %s, or 'umbra archive get'", client.ErrNotCurrent, copyFolder)
 	}
 	return view, items, page, err
 }
@@ -119,6 +125,16 @@ func (s *browser) realFolder(r *http.Request, archive httpSource, folder string)
 }
 
 func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	if r.Method != methodPropfind && !strings.HasSuffix(r.URL.Path, "/") {
+		err := s.mirrorPath(w, r.WithContext(allowLag(r.Context())), archive)
+		if _, denied := errors.AsType[failure](err); !denied {
+			return err
+		}
+	}
+	return s.mirrorPath(w, r, archive)
+}
+
+func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive httpSource) error {
 	path := r.PathValue("path")
 	name := path[strings.LastIndexByte(path, '/')+1:]
 	folder, err := s.realFolder(r, archive, strings.TrimSuffix(path, name))
@@ -136,7 +152,7 @@ func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSou
 	s.writeFolder(w, r, func(yield func(child) bool) {
 		for c, err := range childrenOf(r.Context(), view, folder) {
 			abortIf(err)
-			if strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") {
+			if isWget(r) {
 				c.as = client.ForWget(c.as)
 			}
 			if !yield(child{c.as, headOf(c.Item)}) {
@@ -201,7 +217,7 @@ func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive ht
 		view, err := s.view(r.Context(), archive)
 		if err != nil {
 			return err
-		} else if !view.Coverage.Current {
+		} else if !view.Coverage.Current || !view.StillCurrent(r.Context(), time.Now()) {
 			return fmt.Errorf("your file is later than the one in this list, and %w", client.ErrNotCurrent)
 		}
 	}

@@ -24,6 +24,7 @@ type Curation struct {
 	Filters           []catalogue.Filter
 	At, Within        string // narrow each filter, as in Filter.Around
 	NeedsChunks       bool   // an edition must have some of the show
+	LastOrigin        bool   // as for Registrar.Close
 	Withdraw, Restore bool
 	Close             bool
 	Publish           *edition.About
@@ -49,7 +50,7 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}
 	switch {
 	case job.Close:
-		return r.Close(ctx)
+		return r.Close(ctx, job.LastOrigin)
 	case r.Closed():
 		return registrar.ErrClosed
 	case job.Mark != nil:

@@ -111,16 +111,22 @@ func (o *Origin) warn(status Status) {
 		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
 		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
 	})
+	r := o.registrar.Load()
+	adviseVouching := func(condition string) string {
+		if r != nil && r.RestartedWithoutKeepers() {
+			return "This origin was restarted before it had keepers, so only you can tell. Unless you have rolled its disk back to a snapshot, vouch for it once on the console or with umbra archive vouch."
+		}
+		return "Start the earlier keepers. Or, if " + condition + ", vouch for it on the console or with umbra archive vouch."
+	}
 	warnings.RaiseIf(s.StationsHeld, health.Warning{
 		Code: "archive-stations-held", Severity: health.Degraded,
 		Text:   "Earlier station files are refused. This origin may have missed a revocation, on an old copy of its disk or while the other origin is out of reach, and too few of its earlier keepers have answered.",
-		Advice: "Start the earlier keepers. Or, if no station was revoked without this origin, vouch for it on the console or with umbra archive vouch.",
+		Advice: adviseVouching("no station was revoked without this origin"),
 	})
-	r := o.registrar.Load()
 	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), health.Warning{
 		Code: "archive-unconfirmed", Severity: health.Degraded,
 		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
-		Advice: "Start the earlier keepers. Or, if nothing was archived or decided without this folder, vouch for it on the console or with umbra archive vouch.",
+		Advice: adviseVouching("nothing was archived or decided without this folder"),
 	})
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))

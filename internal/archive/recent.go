@@ -52,8 +52,13 @@ func (c *recent[Result]) get(life time.Duration, search func() (Result, error)) 
 	return result, nil
 }
 
-func (c *recent[Result]) forget() {
+// forgetIf spares a result that a later search has put in the place of an outdated one.
+func (c *recent[Result]) forgetIf(outdated func(Result) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.result = nil
+	if c.result != nil && outdated(*c.result) {
+		c.result = nil
+	}
 }
+
+func (c *recent[Result]) forget() { c.forgetIf(func(Result) bool { return true }) }

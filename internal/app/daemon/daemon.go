@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"time"
 
@@ -150,6 +151,7 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), TCP: d.Socket, Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:       d.FreshKey,
+		TempDir:     os.TempDir(),
 		Strangers:   d.Socket.TakeStrangers,
 		FilesBeside: smallFiles,
 		CheckDir:    d.Dir.Check,

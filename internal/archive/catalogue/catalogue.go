@@ -47,6 +47,7 @@ type Catalogue struct {
 	names    index
 	offSize  withdrawnSize
 	revoked  map[string]bool  // telescopes, by FoldName
+	closing  bool             // see HasClosing
 	unread   map[uint64]error // the logs that were passed over
 	had      Heads            // the greatest length that each log has had
 }
@@ -144,6 +145,7 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 		c.revoked[FoldName(telescope)] = true
 	}
 	if e.IsRecord() {
+		c.closing = c.closing || e.Files[0].Name == closingName
 		c.records.Note(e)
 		return
 	}

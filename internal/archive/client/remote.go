@@ -45,8 +45,10 @@ type Remote struct {
 
 	ownServed     Served
 	logs          logCopy
-	greeting      atomic.Int64              // how long the first peer took to connect and answer, in nanoseconds
-	originAwaited atomic.Pointer[time.Time] // when awaitOrigin last gave up
+	greeting      atomic.Int64                // how long the first peer took to connect and answer, in nanoseconds
+	originAwaited atomic.Pointer[time.Time]   // when awaitOrigin last gave up
+	lastOrigin    atomic.Pointer[rpc.Contact] // where a search last read the origin
+	needsCurrent  atomic.Bool                 // see ConfirmPatience
 	discovering   sync.Mutex
 	mu            sync.Mutex
 	// contacts are the keepers to ask. Those that answered most recently come first.

@@ -161,7 +161,7 @@ func (s *search) run(ctx context.Context) error {
 	for began := task.Now(ctx); !s.settled(false); {
 		// What was archived a moment ago is only at the origin and on three keepers.
 		if origin, up := originIsUp(); up {
-			s.readAll(ctx, origin)
+			s.readOrigin(ctx, origin)
 		}
 		enoughAnswered := s.askKeepers(ctx)
 		doubt := s.incompleteness()
@@ -410,7 +410,7 @@ func (s *search) take(p page) {
 	}
 	s.informed = s.informed || p.SyncState.Informed
 	if isOrigin {
-		s.origin, s.quiet, s.current = &from, p.SyncState.Quiet, nil
+		s.origin, s.quiet = &from, p.SyncState.Quiet
 		if p.SyncState.Current {
 			s.current = catalogue.Heads{}.Furthest(p.Reached)
 		}

@@ -100,6 +100,7 @@ func (r *Remote) OriginMayConfirm(ctx context.Context) bool {
 	defer r.mu.Unlock()
 	if up {
 		r.originGone = time.Time{}
+		r.needsCurrent.Store(true)
 	}
 	return up
 }

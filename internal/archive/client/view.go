@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
@@ -20,6 +21,8 @@ import (
 type View struct {
 	Coverage   catalogue.Coverage
 	MayBeShort bool
+	// Began, if the caller sets it, is when it asked for the view.
+	Began time.Time
 
 	remote *Remote
 	page   func(context.Context, catalogue.Query) (catalogue.Page, error)
@@ -29,7 +32,11 @@ type View struct {
 	opened []*catalogue.Entry
 	// successor makes the pages once this view's catalogue has failed to.
 	successor atomic.Pointer[View]
+	recheck   recheck
 }
+
+// filesAndRecords picks the entries that a view needs.
+var filesAndRecords = catalogue.Filter{NoStream: true, Records: true}
 
 // errFarBehind says that a catalogue lacks more than a query can carry.
 var errFarBehind = errors.New("the catalogue is still catching up")
@@ -61,7 +68,7 @@ func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads cata
 	defer cancel()
 	size := 0
 	v.heads = catalogue.Heads{}.Furthest(heads)
-	coverage, err := v.remote.SearchBeyond(searching, LocalCatalogue{nothing{}, state, heads}, catalogue.Filter{NoStream: true, Records: true},
+	coverage, err := v.remote.SearchBeyond(searching, LocalCatalogue{nothing{}, state, heads}, filesAndRecords,
 		func(signed catalogue.Signed, items []catalogue.Item) {
 			if size += len(signed) + 8; size > limit {
 				cancel()

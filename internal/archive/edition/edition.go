@@ -227,10 +227,10 @@ func MayBe(it catalogue.Item) bool {
 // Names gives each item's path in a mirror.
 func (e *Edition) Names() []string { return client.Names("linux", e.Items) }
 
-// Sums lists the files in the form that `sha256sum -c` checks.
-func (e *Edition) Sums() (sums []byte) {
+// Sums lists the files, under the given names, in the form that `sha256sum -c` checks.
+func (e *Edition) Sums(names []string) (sums []byte) {
 	escape := strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	for i, path := range e.Names() {
+	for i, path := range names {
 		name := escape.Replace(path)
 		if name != path {
 			sums = append(sums, '\\')

@@ -253,7 +253,7 @@ func (k *server) pull(ctx context.Context, from rpc.Contact, order rpc.PullReque
 }
 
 func (k *server) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
-	if len(ids) > rpc.MaxShelves {
+	if len(ids) > rpc.MaxShelves || k.Catalogue.HasClosing() {
 		return nil, rpc.ErrRefused
 	}
 	for _, id := range ids {

@@ -19,6 +19,9 @@ func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	if err := k.accepting(); err != nil {
 		return nil, err
 	}
+	if k.Catalogue.HasClosing() {
+		return nil, rpc.ErrRefused
+	}
 	if k.noteAsked(); k.pledge.Limits().Resting {
 		return nil, store.ErrNotHeld
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -15,6 +16,9 @@ func (k *server) vouch(_ context.Context, _ rpc.Contact, at catalogue.Position) 
 	_, entry := k.Catalogue.At(at)
 	if entry == nil {
 		return nil, store.ErrNotHeld
+	}
+	if k.Catalogue.HasClosing() && at.Index >= archived.LastHeads(k.Checkpoints.All())[at.Run] {
+		return nil, rpc.ErrRefused // the origin has missed the closing
 	}
 	for i, shelf := range entry.Shelves {
 		named := slices.ContainsFunc(shelf.Holders, func(h catalogue.Holder) bool { return h.Key == k.Self })

@@ -25,6 +25,8 @@ type Freshness struct {
 	node *Node
 	// Current, which an origin sets before the node runs, reports whether the catalogue has all that has been archived.
 	Current func() bool
+	// Confirm is Current that may first ask others, for up to patience.
+	Confirm func(ctx context.Context, patience time.Duration) bool
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
 	firstSync       atomic.Int64 // of those since the last break

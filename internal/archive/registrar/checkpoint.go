@@ -92,14 +92,6 @@ func (c *checkpointer) beganOnLostDisk() bool {
 	return c.latest.LostDisk
 }
 
-// coversNow reports whether there is no other origin, or this one has just had all its entries.
-func (c *checkpointer) coversNow() bool {
-	paired := c.isPaired()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !paired || c.node.Now()-c.covered < coveredTicks*c.node.Tick
-}
-
 // pair notes that there is another origin. Later runs learn that from the checkpoint.
 func (c *checkpointer) pair() {
 	c.mu.Lock()

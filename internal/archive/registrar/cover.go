@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"umbra/internal/archive/placement"
@@ -39,35 +38,23 @@ func (r *Registrar) keepersSince(within time.Duration) []*placement.Keeper {
 func (r *Registrar) readAllButTwo(ctx context.Context, keepers []*placement.Keeper) bool {
 	// The most silent go first, so that a failure costs few calls.
 	slices.SortStableFunc(keepers, func(a, b *placement.Keeper) int { return cmp.Compare(b.Silence, a.Silence) })
-	var mu sync.Mutex
-	var unread []*placement.Keeper
-	enough := func() bool {
-		mu.Lock()
-		defer mu.Unlock()
-		return len(placement.Distinct(unread)) < placement.Quorum
-	}
-	calls := task.NewGroup(ctx)
-	for i, k := range keepers {
-		if !r.paceKeepers(ctx, i) || !enough() {
-			break
-		}
-		calls.Go(func() {
-			if !r.readNews(ctx, k) {
-				mu.Lock()
-				defer mu.Unlock()
-				unread = append(unread, k)
-			}
-		})
-	}
-	calls.Wait()
-	return ctx.Err() == nil && enough()
+	read := r.callUntil(ctx, keepers, r.readNews, func(read, failed []*placement.Keeper) bool {
+		return areQuorum(failed) || !areQuorum(otherThan(keepers, read))
+	})
+	return ctx.Err() == nil && !areQuorum(otherThan(keepers, read))
 }
 
 // readNews takes the entries that only the keeper has, and reports whether those were all. Gossip brings a longer backlog.
 // It uses the roll call's connection.
 func (r *Registrar) readNews(ctx context.Context, k *placement.Keeper) bool {
+	state, all := r.takeNews(ctx, r.ackEndpoint, rpc.To(k))
+	return all && state.Informed
+}
+
+// takeNews takes one page of the entries that only a peer has.
+func (r *Registrar) takeNews(ctx context.Context, via *rpc.Endpoint, from rpc.Contact) (state rpc.SyncState, all bool) {
 	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
 	defer cancel()
-	page, err := rpc.Search.Call(ctx, r.ackEndpoint, rpc.To(k), rpc.SearchRequest{From: r.Catalogue.Heads(), Known: r.Checkpoints.Serials()})
-	return err == nil && r.Append(page.Entries) == nil && !page.More && page.SyncState.Informed
+	page, err := rpc.Search.Call(ctx, via, from, rpc.SearchRequest{From: r.Catalogue.Heads(), Known: r.Checkpoints.Serials()})
+	return page.SyncState, err == nil && r.Append(page.Entries) == nil && !page.More
 }

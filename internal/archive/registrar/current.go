@@ -9,15 +9,17 @@ import (
 
 // This file has what the origin tells readers about its own catalogue. Package archived decides what follows from that.
 
-// coveredTicks is how long ago one of two origins may last have had all of the other's entries, and still call its list current.
-// It reads them once a tick, and a reading that waits for a silent keeper takes another.
-const coveredTicks = 3
+// isCurrent reports whether the origin knows, without asking anybody, that its catalogue has all that has been archived.
+func (r *Registrar) isCurrent() bool { return r.knowsEarlierRuns() && !r.checkpointer.isPaired() }
 
-// isCurrent reports whether the catalogue has all that any run of either origin has archived. A disk that knew no keeper
+// knowsEarlierRuns reports whether the catalogue has all that was archived before this start. A disk that knew no keeper
 // has nobody to ask whether it is a snapshot, so its lists wait for the operator, as its earlier grants do.
-func (r *Registrar) isCurrent() bool {
-	return !r.mayHaveOldDisk() && !r.grantsHeld.Load() && r.unknownAfter() == 0 && r.checkpointer.coversNow()
+func (r *Registrar) knowsEarlierRuns() bool {
+	return !r.mayHaveOldDisk() && !r.grantsHeld.Load() && r.unknownAfter() == 0 && !r.Catalogue.LostEntries()
 }
+
+// RestartedWithoutKeepers reports whether the origin waits for its operator's word, because no keeper can give it.
+func (r *Registrar) RestartedWithoutKeepers() bool { return r.grantsHeld.Load() }
 
 // unknownAfter is that of this run's checkpoints. A run that began on an empty disk knows no more than the runs that it has heard of.
 func (r *Registrar) unknownAfter() int64 {

@@ -95,25 +95,30 @@ func (r *Registrar) partnerLacks(s spread) bool { return !s.partner && r.checkpo
 
 // makeSure sends a record to the other keepers, until no origin can act without hearing of it.
 func (r *Registrar) makeSure(ctx context.Context, s spread) error {
-	now, rest := r.Now(), otherThan(r.lastHeard(), s.keepers)
-	slices.Reverse(rest) // the most silent go first, so that a failure costs few calls
-	sure := func(told []*placement.Keeper) bool {
-		knownFor := func(k *placement.Keeper) time.Duration { return r.Roster.Age(now, k.Key) - r.Tick } // others hear of a newcomer by gossip
-		return toldEnough(slices.Concat(s.keepers, told), otherThan(rest, told), knownFor)
-	}
-	if sure(nil) {
-		return nil
-	}
-	send := func(ctx context.Context, k *placement.Keeper) bool {
+	untold, sure := r.callEnough(ctx, s.keepers, func(ctx context.Context, k *placement.Keeper) bool {
 		return len(r.sendEntry(ctx, []*placement.Keeper{k}, s.record)) > 0
-	}
-	told := r.callUntil(ctx, rest, send, func(told, failed []*placement.Keeper) bool { return sure(told) || areQuorum(failed) })
-	if sure(told) {
+	})
+	if sure {
 		return nil
 	}
 	risk := "Rolling this origin's disk back to a snapshot could undo it, until they are back. Run the same command then, to be sure"
 	if r.partnerLacks(s) {
 		risk = "Nor could the other origin be told, so it can go on without it. Run the same command there too, and here again once they are back"
 	}
-	return fmt.Errorf("%w: these keepers have not confirmed it: %s. %s", ErrUnsure, hostNames(otherThan(rest, told)), risk)
+	return fmt.Errorf("%w: these keepers have not confirmed it: %s. %s", ErrUnsure, hostNames(untold), risk)
+}
+
+// callEnough calls the keepers other than those that are done, until toldEnough holds or cannot. It returns those that are left.
+func (r *Registrar) callEnough(ctx context.Context, done []*placement.Keeper, call func(context.Context, *placement.Keeper) bool) (left []*placement.Keeper, enough bool) {
+	now, rest := r.Now(), otherThan(r.lastHeard(), done)
+	slices.Reverse(rest) // the most silent go first, so that a failure costs few calls
+	sure := func(told []*placement.Keeper) bool {
+		knownFor := func(k *placement.Keeper) time.Duration { return r.Roster.Age(now, k.Key) - r.Tick } // others hear of a newcomer by gossip
+		return toldEnough(slices.Concat(done, told), otherThan(rest, told), knownFor)
+	}
+	if sure(nil) {
+		return rest, true
+	}
+	told := r.callUntil(ctx, rest, call, func(told, failed []*placement.Keeper) bool { return sure(told) || areQuorum(failed) })
+	return otherThan(rest, told), sure(told)
 }

@@ -180,7 +180,7 @@ func (r *Registrar) checkDisk(ctx context.Context) {
 		r.endDiskCheck()
 		return
 	}
-	if r.hasNobodyToAsk() && r.holdEarlierGrants() == nil {
+	if r.hasNobodyToAsk() && (r.WasBlank || r.holdEarlierGrants() == nil) {
 		r.endDiskCheck()
 		return
 	}

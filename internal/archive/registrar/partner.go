@@ -52,6 +52,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	if report.Run == r.checkpointer.runID() {
 		return false
 	}
+	r.EndBlank()
 	p := &r.partner
 	defer r.checkpointer.pair()
 	p.mu.Lock()

@@ -48,6 +48,10 @@ type Registrar struct {
 	RoomShort func() bool
 	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
 	Losses func() (lost, dropped int64)
+	// WasBlank, if set before Run, says that no earlier run has signed an item or a revocation, or met another origin.
+	WasBlank bool
+	// EndBlank, if replaced before Run, is called before each of those.
+	EndBlank func()
 
 	// ackEndpoint calls keepers from a port that none of them has ever sent to, so their routers have no
 	// mapping for it. An ack that arrives thus also shows that strangers, such as fetchers, can reach the
@@ -69,6 +73,7 @@ type Registrar struct {
 	duty         duty
 	partner      partner
 	parted       parted
+	readings     readings
 	backlog      backlog
 
 	unannounced  unannounced
@@ -93,9 +98,11 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		return nil, err
 	}
 	r := &Registrar{Node: node, archived: archived, lostDisk: lostDisk, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
+	r.EndBlank = func() {}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
-	node.Freshness.Current = r.isCurrent
+	node.Freshness.Current, node.Freshness.Confirm = r.isCurrent, r.confirm
+	r.readings.wanted = make(chan struct{}, 1)
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
 		r.duty.term.Add(1)
 	}
@@ -119,6 +126,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
 	node.Added = r.unconfirmed.arrived
 	r.servePartner()
+	rpc.Confirm.Handle(node.Mux, r.answerConfirm)
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
 		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
@@ -138,7 +146,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers)...)
+		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.
@@ -228,6 +236,9 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 func (r *Registrar) register(ctx context.Context, e *catalogue.Entry, place int64, allowed func() error) (reply rpc.RegisterReply, err error) {
 	if err := e.Validate(); err != nil {
 		return reply, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	if r.Closed() {
+		return reply, ErrClosed
 	}
 	holders := r.collect(ctx, e)
 	for i, keepers := range holders {

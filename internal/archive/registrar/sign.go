@@ -15,7 +15,7 @@ import (
 type signer struct {
 	versions versions
 	signing  sync.Mutex
-	closing  atomic.Bool // set under signing, while Close is at work
+	closing  atomic.Bool // set under signing, until Close has signed its record
 	// next is where the next entry of files, and of chunks, goes. They have a
 	// log each, so that a chunk's entry never waits behind a heap of files.
 	next [2]catalogue.Position
@@ -26,6 +26,9 @@ type signer struct {
 func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement.Keeper) (catalogue.Signed, error) {
 	if err := r.versions.assign(r.Catalogue, e, place, r.checkpointer.runID(), r.Env.Wall()); err != nil {
 		return nil, err
+	}
+	if !e.IsRecord() || e.IsPermanent() {
+		r.EndBlank()
 	}
 	r.signing.Lock()
 	defer r.signing.Unlock()

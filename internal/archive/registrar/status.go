@@ -65,7 +65,7 @@ type Status struct {
 func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
 	s.OldestAnswer = int64((r.Now() - s.heardAt + time.Second - 1) / time.Second)
-	s.Closed = r.Freshness.Closed()
+	s.Closed = r.Catalogue.HasClosing()
 	spool := r.stream.spool
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()

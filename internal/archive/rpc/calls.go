@@ -111,4 +111,18 @@ var (
 	// ReportFull says that too few keepers would take a shelf, so that the operator is warned.
 	ReportFull = Method[FullReport, None]{63, smallMessage, smallMessage, 8, shortTimeout, 0}
 	Register   = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
+
+	// Confirm asks the origin for the end of all that has been archived until now. One of two origins must first ask
+	// others, and the request says for how long it may, up to MaxConfirmPatience.
+	Confirm = Method[time.Duration, ConfirmReply]{75, smallMessage, headsBytes + smallMessage, 64, MaxConfirmPatience + shortTimeout/2, 0}
 )
+
+// MaxConfirmPatience lets an origin read about 70 keepers.
+const MaxConfirmPatience = 15 * time.Second
+
+// ConfirmReply has no heads if the origin cannot tell.
+type ConfirmReply struct {
+	_       struct{} `cbor:",toarray"`
+	Current bool
+	Heads   catalogue.Heads
+}

@@ -2,11 +2,6 @@
 
 package machine
 
-import "os"
-
 // systemID is the id that Linux draws at each boot. /etc/machine-id would not
 // do: computers cloned from one image share it, and containers on one computer do not.
-func systemID() (string, error) {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id), err
-}
+func systemID() (string, error) { return Boot() }
