@@ -38,7 +38,7 @@ const (
 
 	eventShownFor = time.Minute
 	soundShownFor = 10 * time.Second // raised again by every frame of unusable sound
-	heldShownFor  = 10 * time.Second // and by every picture that is held back
+	heldShownFor  = 10 * time.Second // and by every picture that is held back longer than those before
 )
 
 // Refusal is the error of a stream that viewers' players could not show.

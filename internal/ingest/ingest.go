@@ -5,6 +5,7 @@
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
+//	headstart.go                                       whether that wait grows
 //	losses.go                                          those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
@@ -49,9 +50,9 @@ type Start struct {
 	// Held is how long before Made that frame had reached the origin, which held it back. Doubt includes it.
 	Held time.Duration
 	// These are as in slicer.Start.
-	Delay        slicer.Delay
-	Doubt, Burst time.Duration
-	OwnRhythm    bool
+	Delay                slicer.Delay
+	Doubt, Unread, Burst time.Duration
+	OwnRhythm            bool
 	// After is how much of the stream has passed since the last chunk began.
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.

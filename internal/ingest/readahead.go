@@ -34,9 +34,12 @@ type readAhead struct {
 	overflowed atomic.Bool
 	rested     atomic.Int64 // a time.Duration
 
+	// behindSince is when the reading first had to wait for room, or zero if it has caught up since. Only fill uses it.
+	behindSince time.Time
+
 	// Owned by the session's goroutine.
 	askedAt time.Time // when it began to wait for the next piece
-	came    time.Time // of the piece that it took last
+	came    coming    // of the piece that it took last
 	rest    piece     // what Read has left of that
 }
 
@@ -44,7 +47,13 @@ type readAhead struct {
 type piece struct {
 	data []byte
 	err  error
-	came time.Time
+	came coming
+}
+
+// coming is when bytes were read, and how long before that they may have been waiting on the encoder's side.
+type coming struct {
+	at     time.Time
+	unread time.Duration
 }
 
 // start reads from until that fails or ctx ends. What has come by then can still be taken.
@@ -70,7 +79,7 @@ func (r *readAhead) fill(ctx context.Context, from io.Reader) {
 	buffer := make([]byte, readBytes)
 	for r.limit.Load() == 0 || r.read.Load() < r.limit.Load() {
 		n, err := from.Read(buffer)
-		next := piece{slices.Clone(buffer[:n]), err, time.Now()}
+		next := piece{slices.Clone(buffer[:n]), err, r.coming()}
 		r.read.Add(int64(n))
 		if !r.put(ctx, next) {
 			return
@@ -85,11 +94,23 @@ func (r *readAhead) fill(ctx context.Context, from io.Reader) {
 	r.overflowed.Store(true)
 }
 
+// coming dates a read. The reading has caught up once the session waits for it, unless a newer encoder has hurried that on.
+func (r *readAhead) coming() coming {
+	if !r.overflowed.Load() || len(r.pieces) == 0 && r.limit.Load() == 0 {
+		r.behindSince = time.Time{}
+	}
+	if r.behindSince.IsZero() {
+		return coming{at: time.Now()}
+	}
+	return coming{time.Now(), time.Since(r.behindSince)}
+}
+
 // put waits for room. It reports false if ctx has ended.
 func (r *readAhead) put(ctx context.Context, p piece) bool {
 	size := int64(len(p.data))
 	if len(r.pieces) == cap(r.pieces) || !r.room.TryAcquire(size) {
 		r.overflowed.Store(true)
+		r.behindSince = p.came.at.Add(-p.came.unread)
 		_ = r.room.Acquire(ctx, size) // it fails only when ctx ends
 	}
 	if ctx.Err() != nil {
@@ -130,7 +151,7 @@ func (r *readAhead) take(p piece, open bool) piece {
 		return piece{err: ErrReplaced}
 	}
 	r.room.Release(int64(len(p.data)))
-	if silence := p.came.Sub(r.askedAt); silence >= leastRest {
+	if silence := p.came.at.Sub(r.askedAt); silence >= leastRest {
 		r.rested.Add(int64(silence))
 	}
 	r.came, r.askedAt = p.came, time.Time{}
@@ -154,8 +175,8 @@ func (r *readAhead) takeRest() time.Duration { return time.Duration(r.rested.Swa
 
 // heldBefore returns how long before its date the newest picture had reached the origin. A picture is at least as old as that.
 func (r *readAhead) heldBefore(date time.Time) time.Duration {
-	if r.came.IsZero() {
+	if r.came.at.IsZero() {
 		return 0
 	}
-	return max(0, date.Sub(r.came))
+	return max(0, date.Sub(r.came.at))
 }

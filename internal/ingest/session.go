@@ -24,8 +24,6 @@ const (
 	maxStepBack = media.Second / 10
 	// keyframeTimeout is how long a new encoder may send no keyframe before the operator is told.
 	keyframeTimeout = 3 * time.Second
-	// heldWarnedOf is how long an early picture may wait before the operator is told.
-	heldWarnedOf = time.Second
 )
 
 // source names an encoder to the operator.
@@ -56,6 +54,7 @@ type session struct {
 	lastIDR  media.Ticks
 	pace     pace
 	turn     turn
+	holds    holds
 	bytes    *readAhead
 	// recording says that the input is a file, whose pictures get no older by waiting.
 	recording bool
@@ -249,12 +248,10 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
 	}
-	var held time.Duration
+	var held, unread time.Duration
 	if !s.recording {
-		held = s.bytes.heldBefore(made)
-	}
-	if held > heldWarnedOf && s.turn.held.Load() {
-		in.health.RaiseFor(encoderFast(), heldShownFor)
+		held, unread = s.bytes.heldBefore(made), s.bytes.came.unread
+		s.judgeHold(now, held+unread)
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
@@ -296,7 +293,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
-		made: made, held: held, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held, burst: burst,
+		made: made, held: held, unread: unread, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held + unread, burst: burst,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))

@@ -20,6 +20,7 @@ type shot struct {
 	isBreak bool
 	made    time.Time
 	held    time.Duration
+	unread  time.Duration
 	delay   slicer.Delay
 	doubt   time.Duration
 	burst   time.Duration

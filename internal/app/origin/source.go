@@ -83,7 +83,7 @@ func (f *feed) BeginChunk(st ingest.Start) {
 		if st.Break {
 			node.Feed.Connected()
 		}
-		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, Held: st.Held, Burst: st.Burst, After: st.After, Unsure: st.Early,
+		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, Held: st.Held, Unread: st.Unread, Burst: st.Burst, After: st.After, Unsure: st.Early,
 			OwnRhythm: st.OwnRhythm, Lead: st.Lead})
 	})
 }

@@ -93,7 +93,7 @@ func (s *Slicer) standing(span time.Duration) standing {
 	if st.Later > 0 { // it would have come then, but for this origin's later feed
 		stands.came = a.coversAll(st, s.beganAt.Add(-st.Later), span)
 	}
-	if st.Held >= chunkTime && !a.coversAll(st, st.Made.Add(-st.Held), span) {
+	if waited := st.Held + st.Unread; waited >= chunkTime && !a.coversAll(st, st.Made.Add(-waited), st.Unread+span) {
 		return standing{}
 	}
 	return stands
@@ -130,7 +130,8 @@ func (s *Slicer) judgeWhole(c *openChunk) {
 // It also counts the seconds of sound from before its picture that were on air.
 func (s *Slicer) discard(span time.Duration) {
 	a, st := &s.airtime, s.start
-	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) || st.Held >= chunkTime && a.covers(st.Made.Add(-st.Held), span) {
+	heldFromAir := func(wait time.Duration) bool { return wait >= chunkTime && a.covers(st.Made.Add(-wait), span) }
+	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) || heldFromAir(st.Held) || heldFromAir(st.Held+st.Unread) {
 		a.lost++
 	}
 	if st.Delay == AtSource {

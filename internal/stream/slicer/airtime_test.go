@@ -149,8 +149,9 @@ func TestABacklogFromATimeOffAirThatIsOverIsNotKept(t *testing.T) {
 	}
 }
 
-// The source is held back by 12 s. The show is ended after its second 4 has gone out, and reopened 20 s later.
-func TestWhatCameOffAirStaysOffAirThoughItWasHeldUntilAfterAReopening(t *testing.T) {
+// heldThroughAReopening plays a source that is held back by 12 s. The show is ended after its second 4 has gone out, and reopened 20 s later.
+// Each second may have waited unread for so much longer than the last.
+func heldThroughAReopening(unreadMore time.Duration) *rig {
 	r := start(began, 1, usedNumber{})
 	for n := range 45 {
 		switch n {
@@ -159,13 +160,26 @@ func TestWhatCameOffAirStaysOffAirThoughItWasHeldUntilAfterAReopening(t *testing
 		case 25:
 			r.Reopen()
 		}
-		r.Begin(r.now, Start{Keyframe: true, Made: r.now, Held: 12 * time.Second, After: time.Second})
+		r.Begin(r.now, Start{Keyframe: true, Made: r.now, Held: 12 * time.Second, Unread: time.Duration(n) * unreadMore, After: time.Second})
 		r.Write(r.now, []byte{byte(n)})
 		r.wait(time.Second / 2)
 		r.EndChunk(r.now)
 		r.wait(time.Second / 2)
 	}
+	return r
+}
+
+func TestWhatCameOffAirStaysOffAirThoughItWasHeldUntilAfterAReopening(t *testing.T) {
+	r := heldThroughAReopening(0)
 	if lost, _ := r.TakeLost(); lost != 12 || !slices.Equal(r.kept(), append(span(0, 5), span(37, 45)...)) {
+		t.Errorf("%v are kept, and %d count as lost", r.kept(), lost)
+	}
+}
+
+func TestWhatMayHaveWaitedInTheEncoderThroughATimeOffAirIsCountedAndNotKept(t *testing.T) {
+	r := heldThroughAReopening(time.Second)
+	lost, _ := r.TakeLost()
+	if lost != 40 || !slices.Equal(r.kept(), span(0, 5)) {
 		t.Errorf("%v are kept, and %d count as lost", r.kept(), lost)
 	}
 }

@@ -15,10 +15,12 @@ type Start struct {
 	Made unit.Instant
 	// Delay says whether that can be trusted, if it is long ago.
 	Delay Delay
-	// Doubt is how much older the chunk may be: by Held, and by what its encoder has fallen behind if its clock is not just slow.
+	// Doubt is how much older the chunk may be: by Held and Unread, and by what its encoder has fallen behind if its clock is not just slow.
 	Doubt time.Duration
 	// Held is how long before Made the chunk had reached the origin, which held it back because it was ahead of real time.
 	Held time.Duration
+	// Unread is the most that it had waited before that on the encoder's side, because the origin had no room for it.
+	Unread time.Duration
 	// Burst is how much the source sends at a time, if it waits for a camera's exposures. That much lateness is no backlog.
 	Burst time.Duration
 	// After is the time on the source's own clock since its last chunk began.

@@ -1,0 +1,52 @@
+package ingest
+
+import "time"
+
+const (
+	// leastHold is the shortest wait that is more than jitter.
+	leastHold = time.Second
+	// harmlessHold leaves viewers live, so such a head start is worth neither a warning nor the gap that catching up costs them.
+	harmlessHold = 4 * time.Second
+	// leastGain is by how much a hold must exceed all before it to count as growing.
+	leastGain = 50 * time.Millisecond
+	// levelFor is how long a hold must not have grown to show that its source keeps to real time.
+	levelFor = 4 * time.Second
+)
+
+// holds follows how long a source's pictures wait at the origin. The wait grows for one that is faster than real time.
+// It stays level for a live one that only had a head start, as ffmpeg has after it has probed its input.
+type holds struct {
+	began    time.Time // when a picture was last held for at most leastHold
+	longest  time.Duration
+	grewAt   time.Time
+	shortest time.Duration // since then
+}
+
+// note takes a picture's hold. It returns whether the hold is growing, or else how much of it is a head start.
+func (h *holds) note(now time.Time, held time.Duration) (grows bool, headStart time.Duration) {
+	if held <= leastHold {
+		h.began = now
+	}
+	if held > h.longest+leastGain {
+		h.longest, h.grewAt, h.shortest = held, now, held
+		return held > harmlessHold || h.crept(), 0
+	}
+	h.shortest = min(h.shortest, held)
+	if h.crept() || now.Sub(h.grewAt) < levelFor || h.shortest <= harmlessHold {
+		return false, 0
+	}
+	headStart, h.shortest = h.shortest, 0
+	return false, headStart
+}
+
+// crept reports whether the hold has grown too slowly to have come from one burst.
+func (h *holds) crept() bool { return h.grewAt.Sub(h.began) > 2*h.longest }
+
+// judgeHold warns of a source that gains on real time. It lets one with a head start catch up, which would otherwise stay late for good.
+func (s *session) judgeHold(now time.Time, held time.Duration) {
+	grows, headStart := s.holds.note(now, held)
+	if grows && s.turn.held.Load() {
+		s.in.health.RaiseFor(encoderFast(), heldShownFor+s.exposure().Duration())
+	}
+	s.pace.due = s.pace.due.Add(-headStart)
+}
