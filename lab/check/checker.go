@@ -84,7 +84,8 @@ type Checker struct {
 	peers      [][]ProcID // each peer's processes, oldest first
 	procs      []*process
 	partitions []partition
-	offAir     spans // from each end that the operator made to the reopening
+	offAir     spans                    // from each end that the operator made to the reopening
+	decidedAt  map[time.Duration]PeerID // the origin at which each of those was made
 	faults     []report.Fault
 	notes      []string
 	violations []report.Violation

@@ -11,8 +11,13 @@ const OffAir = "off-air"
 // tellWithin is how long two origins that reach each other may take to share an end.
 const tellWithin = 2 * time.Second
 
-// SetEnded records that the operator has ended or reopened the broadcast.
-func (c *Checker) SetEnded(at time.Duration, ended bool) { c.offAir = c.offAir.set(at, ended) }
+// SetEnded records that the operator has ended or reopened the broadcast, on the console of one origin.
+func (c *Checker) SetEnded(at time.Duration, origin PeerID, ended bool) {
+	if c.decidedAt == nil {
+		c.decidedAt = map[time.Duration]PeerID{}
+	}
+	c.offAir, c.decidedAt[at] = c.offAir.set(at, ended), origin
+}
 
 // parted is when the two origins had no path to each other.
 func (o origins) parted() spans {
@@ -42,17 +47,15 @@ func (c *Checker) mayBeEnded(host HostID, down []spans) (ended spans) {
 }
 
 // firstMeeting returns when, after a decision, all the origins first ran and reached each other for tellWithin.
-// It also reports whether one lost its disk before that. The decision may have been on no other.
+// It also reports whether the one at which it was made lost its disk before that. The decision may have been on no other.
 func (o origins) firstMeeting(decided time.Duration) (met time.Duration, lost bool) {
 	apart := union(append(o.downtimes(), o.parted())...)
 	met = forever
 	if meeting, found := (spans{{decided, o.run.end}}).minus(apart).longerThan(tellWithin); found {
 		met = meeting.from
 	}
-	for _, origin := range o.peers {
-		lost = lost || slices.ContainsFunc(o.run.Archive.harmed[origin], func(at time.Duration) bool { return at >= decided && at <= met })
-	}
-	return met, lost
+	harmed := o.run.Archive.harmed[o.run.decidedAt[decided]]
+	return met, slices.ContainsFunc(harmed, func(at time.Duration) bool { return at >= decided && at <= met })
 }
 
 // judgeOffAir finds the seconds from off air that were played or archived. An origin that cannot have heard of the end goes on

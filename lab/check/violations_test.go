@@ -51,6 +51,12 @@ var records = []recordCase{
 		r.offAir = spans{{at(20.5), at(23.5)}}
 		r.watcher(58)
 	}},
+	{"playing through an end, after the other origin has lost its disk", OffAir, func(r run) {
+		r.SetEnded(at(20.5), OriginPeer+1, true)
+		r.Archive.Harm(at(20.5), OriginPeer)
+		r.SetEnded(at(23.5), OriginPeer+1, false)
+		r.watcher(58)
+	}},
 	{"archiving a second from off air", OffAir, func(r run) {
 		r.offAir = spans{{at(9), at(10)}}
 		for range 3 {

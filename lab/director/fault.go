@@ -238,7 +238,7 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 }
 
 func (d *Director) setEnded(origin *peer, ended bool) {
-	d.checker.SetEnded(d.now, ended)
+	d.checker.SetEnded(d.now, origin.Peer, ended)
 	d.world.SetEnded(origin.Process, ended)
 }
 
