@@ -7,7 +7,7 @@ The slicer knew only the ends that it had carried out itself, and the archive ha
 
 ## The design
 
-`offair.Stretch.Touches` is the rule, and the merged decisions give the stretches. It is asked at the three points at which a second can still be held back.
+`offair.Stretch.Touches` is the rule, and the merged decisions give the stretches. It is asked wherever a second can still be held back.
 
 | Where | Change | What it closes |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ The slicer knew only the ends that it had carried out itself, and the archive ha
 | Depositing | A chunk waits up to 2 s for the other origin's word, once keepers answer again. | A race between the first deposit and the first beacon |
 | Depositing | A chunk is unseen if it ended after a viewer was last heard. | The flag is set when a chunk begins, and allows 1.5 s of silence, so an outage's first chunks counted as seen. |
 | Depositing | A start repeats the known stretches for the chunks on the disk. | A chunk is saved just before its release. If word of the end came in between, it stayed on the disk, and the next start archived it. |
+| Sending | An origin that hears of an end late, with nobody watching, forgets its slices up to the reopening. | Viewers who had been cut off too fetched them when they came back. |
 | Playing | A viewer plays nothing that another run made while the stream said "ended". | An origin that wakes, takes over on old news and is then heard hands out its backlog about 0.2 s before it learns of the end. |
 
 ## Wrong guesses

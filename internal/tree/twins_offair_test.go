@@ -2,11 +2,13 @@ package tree_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
 )
 
 func TestAnOriginThatWasCutOffShowsNothingFromOffAir(t *testing.T) {
@@ -47,4 +49,43 @@ func TestAnOriginThatWasCutOffShowsNothingFromOffAir(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOriginThatHasHeardOfTheEndHandsOutNoBacklogFromOffAir(t *testing.T) {
+	t.Parallel()
+	if err := backlogFromOffAir(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWhatOneSideOfASplitWatchedOffAirGoesNoFurther(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "If you end the show during a split, the other side's viewers go on watching, and up to 6 s of that can reach more viewers when the split heals.", backlogFromOffAir(t, 1))
+}
+
+// backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.
+func backlogFromOffAir(t *testing.T, staying int) error {
+	w := newTwins(t)
+	viewers, side := w.screens(staying+3), []*machine{w.first.machine}
+	for _, s := range viewers[:staying] {
+		side = append(side, s.machine)
+	}
+	w.parted = func(a, b *machine) bool {
+		return a == w.backup.machine || slices.Contains(side, a) != slices.Contains(side, b)
+	}
+	w.run(time.Second)
+	offAir := int(w.now.Sub(1e18) / time.Second)
+	w.backup.node.SetEnded(w.now, true)
+	w.run(1500 * time.Millisecond)
+	w.backup.node.SetEnded(w.now, false)
+	w.isolate(append(side, w.backup.machine)...)
+	w.run(700 * time.Millisecond)
+	w.parted = nil
+	w.run(8 * time.Second)
+	for _, s := range viewers[staying:] {
+		if slices.Contains(s.seconds, offAir) || slices.Contains(s.seconds, offAir+1) || !slices.Contains(s.seconds, offAir+5) {
+			return fmt.Errorf("seconds %d and %d were off air, and a viewer played %v", offAir, offAir+1, s.seconds)
+		}
+	}
+	return nil
 }

@@ -135,6 +135,16 @@ func (s *Store) Trim() {
 	s.dropBefore(pos)
 }
 
+// Forget gives up the slices that were signed before some time, but never the tip.
+func (s *Store) Forget(before unit.Instant) {
+	pos := s.base
+	for pos+1 < s.head && s.At(pos).Time < before {
+		pos++
+	}
+	s.earlier = nil
+	s.dropBefore(pos)
+}
+
 func (s *Store) dropBefore(pos chunk.Pos) {
 	drop := int(min(pos-s.base, chunk.Pos(len(s.held))))
 	kept := copy(s.held, s.held[drop:])

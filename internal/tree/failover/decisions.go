@@ -29,9 +29,21 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 	known := b.cfg.Decisions.OffAir()
 	b.adopt(b.weighEnd(now, merged))
 	for _, off := range b.cfg.Decisions.OffAir() {
-		if b.cfg.OnOffAir != nil && !slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
+		if slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
+			continue
+		}
+		b.withholdBacklog(now, off)
+		if b.cfg.OnOffAir != nil {
 			b.cfg.OnOffAir(off, b.Feed.watchedAt)
 		}
+	}
+}
+
+// withholdBacklog keeps viewers who return from fetching what this run signed off air, with nobody watching, before it heard of the end.
+func (b *Broadcaster) withholdBacklog(now unit.Instant, off offair.Stretch) {
+	until := min(off.To, now)
+	if b.origin != nil && now.Sub(off.From) > watchedFor && until.Sub(b.Feed.watchedAt) > watchedFor {
+		b.relay.Node().Store.Forget(until)
 	}
 }
 
