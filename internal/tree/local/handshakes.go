@@ -8,8 +8,8 @@ import (
 const (
 	// handshakeShare is the part of the upload that handshakes with browsers may use while the children keep up.
 	handshakeShare = 0.2
-	// starvedHandshakeShare is their part otherwise. It fits beside the stream at a full node, whose queue must still be able to reach it.
-	starvedHandshakeShare = 0.02
+	// leastHandshakeShare is the part that they always get. It fits beside the stream at a full node, whose queue must still be able to reach it.
+	leastHandshakeShare = 0.03
 )
 
 // Unlimited stands for an upload whose top is not known.
@@ -24,10 +24,10 @@ func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
 	}
 	rate := upload.Times(handshakeShare)
 	switch {
+	case n.Uplink.Reduced():
+		rate = min(rate, spare)
 	case n.Uplink.Starved:
 		rate = 0
-	case n.Uplink.Reduced():
-		rate = min(rate, spare-upload.Times(n.Limits.Reserve))
 	}
-	return max(rate, upload.Times(starvedHandshakeShare), tuning.StrangerFloor)
+	return max(rate, upload.Times(leastHandshakeShare), tuning.StrangerFloor)
 }
