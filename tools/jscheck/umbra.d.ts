@@ -55,6 +55,7 @@ interface OriginStatus {
   behind: number;
   queue: number;
   unheard?: number;
+  unanswered?: number;
   queue_too_slow?: number;
   queue_out_of_reach?: number;
   spare: number;

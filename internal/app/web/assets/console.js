@@ -47,9 +47,10 @@ function showAudience(status) {
 
 /** Says what the counts of people leave out. @param {Status["origin"]} origin */
 function describeCaveats(origin) {
-  const { unheard, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+  const { unheard, unanswered, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
   return [
     unheard && `Not heard from in the last few seconds: ${count(unheard)}. They may have left, or be missing from these counts.`,
+    unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
     outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
     tooSlow && `In the queue because their download is too slow: ${count(tooSlow)}.`,
   ].filter(Boolean).join(" ");
