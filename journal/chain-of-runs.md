@@ -49,13 +49,13 @@ Both could go once a sender gives each second one identity and one date at both 
 What did go: the scored cut and its guesses (`playsAgain`, `clockOffset`, `leastTwins`); the slicer's own copy of its last chunks and its second way of signing them again, since a run that moves above a rival
 now succeeds itself from the takeover's buffer; and the cause "both origins were standing by", since the other origin now counts as a witness.
 
-| Lines, and numeric constants | At 2801a211 | At 3aa308fd |
+| Lines, and numeric constants | At 2801a211 | After these changes |
 | --- | --- | --- |
-| Who acts, without the decisions | 1,721 and 37 | 1,991 and 38 |
-| The takeover's part of the slicer | 631 and 12 | 675 and 12 |
-| Reading the runs as one show | 331 and 7 | 803 and 14 |
+| Who acts, without the decisions | 1,721 and 37 | 1,995 and 38 |
+| The takeover's part of the slicer | 631 and 12 | 691 and 12 |
+| Reading the runs as one show | 331 and 7 | 845 and 14 |
 | Counts for gateways | 369 and 13 | 553 and 19 |
-| In all | 3,052 and 69 | 4,022 and 83 |
+| In all | 3,052 and 69 | 4,084 and 83 |
 | Causes of a takeover | 7 | 6 |
 
 So the causes went down, and **the code grew**. The aim of a smaller failover was missed. The growth is what the old code did not do at all: merging, notes, records, leaps and late seconds.
@@ -73,5 +73,6 @@ The failover did leave package `tree`, and reaches it only through `roles.go`.
 
 ## What stays unknown
 
+- If two origins cut one stream at different pictures, a viewer that changes between them at a keyframe can see part of a second again. Dropping that chunk would cost all up to the next keyframe.
 - If a virtual machine is paused and none of its clocks shows that, the later setting of its clock looks like a correction, and moves the dates from before the pause too.
 - The HLS replay can change origins only at a keyframe. It passes over a second that fills a hole in the middle of a group of pictures, while `export` has it.

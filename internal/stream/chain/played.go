@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"umbra/internal/stream/chunk"
@@ -35,6 +37,8 @@ func (p *Played) Covers(c *chunk.Chunk, later time.Duration) bool {
 		return later < halfChunk || later < maxApart && p.hasTwin(c)
 	case chunk.EpochOf(next.Seq) == chunk.EpochOf(last.Seq):
 		return false
+	case beginsWithin(c, p.Newest()):
+		return true
 	case next.InDoubt(last):
 		return p.hasTwin(c)
 	}
@@ -56,4 +60,18 @@ func (p *Played) hasTwin(c *chunk.Chunk) bool {
 		}
 	}
 	return samePictures == 1 || sameSound == 1
+}
+
+// beginsWithin reports whether c starts with the very picture that last has at that date, as when a stall has made one origin cut a second in two.
+// A keyframe does not count, since a viewer that dropped it would have no picture until the next.
+func beginsWithin(c, last *chunk.Chunk) bool {
+	into := c.Time.Sub(last.Time)
+	if c.Flags&chunk.Keyframe != 0 || into <= 0 {
+		return false
+	}
+	next, errNext := media.Parse(c.Bytes())
+	had, errHad := media.Parse(last.Bytes())
+	return errNext == nil && errHad == nil && slices.ContainsFunc(had.Video, func(f media.Frame) bool {
+		return ((f.DTS-had.Video[0].DTS).Duration()-into).Abs() < halfChunk/4 && bytes.Equal(f.Data, next.Video[0].Data)
+	})
 }

@@ -1,0 +1,33 @@
+package chain
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+// picturesFrom returns a chunk that has the source's pictures from one to before another. There are ten a second.
+func picturesFrom(seq uint64, from, to int) *chunk.Chunk {
+	var frames []media.Frame
+	for i := from; i < to; i++ {
+		frames = append(frames, media.Frame{DTS: media.Ticks(i) * media.Second / 10, Length: media.Second / 10, Data: []byte{byte(i)}})
+	}
+	header := chunk.Header{Run: 7, Seq: seq, Time: unit.Instant(time.Duration(from) * time.Second / 10)}
+	return &chunk.Chunk{Header: header, Parts: [][]byte{media.Head(nil, false), media.Fragment(1, frames, nil)}}
+}
+
+func TestAViewerDropsTheRestOfASecondThatTheOtherOriginCutInTwo(t *testing.T) {
+	var played Played
+	played.Add(picturesFrom(chunk.Number(1, 22), 10, 20))
+	for _, c := range []struct {
+		from, to int
+		covered  bool
+	}{{16, 20, true}, {19, 20, true}, {18, 30, true}, {20, 30, false}} {
+		if got := played.Covers(picturesFrom(chunk.Number(2, 23), c.from, c.to), 0); got != c.covered {
+			t.Errorf("after pictures 10 to 19, those from %d to %d are dropped: %v", c.from, c.to-1, got)
+		}
+	}
+}
