@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 	"time"
 )
@@ -82,5 +83,29 @@ func TestTheArchivePagePlaysTheRestIfItsVideoEndsEarly(t *testing.T) {
 	eventually(t, "the last second", func() bool { return p.hasShown(last) && p.says(allThereIs) })
 	if !eval[bool](p, "cutShort") || p.text("left-out") != "" {
 		t.Errorf("the video was not cut short, or the page says %q", p.text("left-out"))
+	}
+}
+
+func TestAMarkerInTheReplayCanBeChosenAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	publishClock(t, origin.RTMPURL)
+	address := serveSite(t, origin.Link).HTTP
+	waitArchived(t, origin, 12)
+	origin.control("mark", `{"name":"Second contact"}`, http.StatusNoContent)
+	p := openPage(t, address)
+	p.waitText("chapters", "Second contact")
+	p.visit(address + "/?replay")
+	p.waitText("clock", "Shown live at")
+	marked := time.UnixMilli(eval[int64](p, `Number(document.querySelector("#chapters a").hash.slice(4))`))
+	eval[int](p, `document.getElementById("picture").addEventListener("seeked", () => seeks++), self.seeks = 0`)
+	for range 2 {
+		eval[int](p, "seeks = 0")
+		p.click("#chapters a")
+		eventually(t, "a jump to just before the marker", func() bool {
+			return eval[bool](p, "seeks > 0") && p.hasShown(marked.Add(-6*time.Second)) && !p.hasShown(marked)
+		})
+		eventually(t, "the replay to pass the marker", func() bool { return p.hasShown(marked.Add(time.Second)) })
 	}
 }

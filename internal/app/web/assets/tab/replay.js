@@ -1,7 +1,7 @@
 // The replay in a page that runs umbra itself: chunks from keepers, each checked against the origin's signature.
 
 import { bufferedEnd } from "../distance.js";
-import { write } from "../dom.js";
+import { find, write } from "../dom.js";
 import { plural, utc, withUtcTimes } from "../format.js";
 import { askedTimeMs } from "../programme.js";
 import { Screen } from "../screen.js";
@@ -86,8 +86,10 @@ export class Replay extends Screen {
       this.#noteEnd(false);
     });
     video.addEventListener("ended", () => this.#noteEnd(true));
-    addEventListener("hashchange", () => {
-      if (this.#show && askedTimeMs()) video.currentTime = positionAt(this.#show, askedTimeMs());
+    addEventListener("hashchange", () => this.#goToMarker());
+    // The marker that was chosen last does not change the address.
+    find("chapters", HTMLElement).addEventListener("click", ({ target }) => {
+      if (target instanceof HTMLAnchorElement && target.href === location.href) this.#goToMarker();
     });
     setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
     survey(this.#keepers, this.#node, (show) => {
@@ -220,6 +222,14 @@ export class Replay extends Screen {
     video.currentTime = Math.min(video.currentTime, this.#passedEndS) + SAME_TIME_S;
     this.#passedEndS = NaN;
     if (stopped) this.start();
+  }
+
+  #goToMarker() {
+    if (!this.#show || !askedTimeMs()) return;
+    const toS = positionAt(this.#show, askedTimeMs());
+    if (!this.#source) return void (this.#jumpToS = toS);
+    this.video.currentTime = toS;
+    this.start(); // it may have ended
   }
 
   /** @param {boolean} reached */
