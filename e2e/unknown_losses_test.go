@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"umbra/internal/stream/media/mediatest"
@@ -79,4 +81,60 @@ func TestAFileOnStandardInputIsLive(t *testing.T) {
 	played := arrivals(t, viewer)
 	eventually(t, "14 chunks", func() bool { return len(played()) >= 14 })
 	viewer.waitState("live")
+}
+
+func (n *node) waitLosses(want string) {
+	n.t.Helper()
+	eventually(n.t, "the lost chunks and the unknown times to be "+want, func() bool { return fmt.Sprint(n.losses()) == want })
+}
+
+func TestEachOriginRemembersTheOthersUnknownLosses(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	path := filepath.Join(backup.cmd.Args[slices.Index(backup.cmd.Args, first.Link)+2], "broadcast.json")
+	eventually(t, "the note of the run", func() bool {
+		record, _ := os.ReadFile(path)
+		return bytes.Contains(record, []byte("unsettled"))
+	})
+	backup.kill()
+	backup = backup.startAgain()
+	first.waitLosses("<nil> 1")
+	backup.stop()
+	first.stop()
+	first.restart().waitLosses("<nil> 1")
+
+	must(t, os.Remove(path))
+	backup.startAgain().waitLosses("<nil> 1")
+}
+
+// A disk that takes no write during a run leaves the record as the run before had left it.
+func TestARunThatLeftNoNoteCountsAsUnknownOnceSomebodyShowsIt(t *testing.T) {
+	t.Parallel()
+	for name, witness := range map[string]func(*testing.T, *node){
+		"a viewer": func(t *testing.T, origin *node) { recordPlayed(t, startViewer(t, origin.Link)).waitFor(2) },
+		"keepers": func(t *testing.T, origin *node) {
+			startKeepers(t, origin, 3)
+			waitArchived(t, origin, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t, "--listen", ownPort(t))
+			origin.stop()
+			path := filepath.Join(origin.data, "broadcast.json")
+			before, err := os.ReadFile(path)
+			must(t, err)
+			origin = origin.restart()
+			feed(t, origin, 'a')
+			witness(t, origin)
+			origin.kill()
+			must(t, os.WriteFile(path, before, 0o600))
+			origin = origin.restart()
+			eventually(t, "an unknown time", func() bool {
+				_, unknown := origin.losses()
+				return unknown == 1.
+			})
+		})
+	}
 }

@@ -36,8 +36,14 @@ func (o *Origin) CountLosses(earlier Losses, dropped, lost int) Losses {
 	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
 }
 
+// Unknown is that of package registrar.
+type Unknown = registrar.Unknown
+
+// NewestEarlier is that of registrar.Feed.
+func (o *Origin) NewestEarlier() uint64 { return o.feed.NewestEarlier() }
+
 // CountUnknown is that of registrar.Feed.
-func (o *Origin) CountUnknown(times int64) { o.feed.CountUnknown(times) }
+func (o *Origin) CountUnknown(times Unknown) Unknown { return o.feed.CountUnknown(times) }
 
 // DroppedEarlier is that of registrar.Feed.
 func (o *Origin) DroppedEarlier(stretches [][2]uint64) { o.feed.DroppedEarlier(stretches) }

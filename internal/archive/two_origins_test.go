@@ -188,7 +188,7 @@ func TestChunksThatTheOtherOriginArchivedUnheardDoNotWait(t *testing.T) {
 
 func TestNeitherOriginSaysThatNothingIsLostIfOneCannotKnow(t *testing.T) {
 	s := newSwarm(t, 0)
-	s.origin.origin.CountUnknown(1)
+	s.origin.origin.CountUnknown(archive.Unknown{Own: 1})
 	backup := s.addBackup()
 	s.await("the backup to say so too", func() bool {
 		status := backup.origin.Status().Origin

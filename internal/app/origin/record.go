@@ -52,6 +52,8 @@ type recordState struct {
 	Losses    archive.Losses `json:"losses,omitzero"`
 	// UnknownLosses counts the times for which nobody knows how much of the show is missing.
 	UnknownLosses int64 `json:"unknown_losses,omitzero"`
+	// UnknownAtOther is the highest such count that the other origin has reported.
+	UnknownAtOther int64 `json:"unknown_at_other,omitzero"`
 	// Unsettled says that the last run has not counted its losses to the end, as it does when it is stopped.
 	Unsettled bool `json:"unsettled,omitzero"`
 	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.

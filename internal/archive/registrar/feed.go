@@ -34,14 +34,13 @@ type Feed struct {
 	env    task.Env              // set before spool
 	saved  atomic.Pointer[chunk.Chunk]
 	newest atomic.Uint64 // the number of the last chunk that it got
+	run    atomic.Uint64 // and its run
 	lost   atomic.Int64
 	played atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
 
-	// unknown is what CountUnknown took.
-	unknown atomic.Int64
-
+	unknown unknown
 	unsaved unsavedChunks
 	offAir  offAir
 }
@@ -96,12 +95,6 @@ func (f *Feed) Save(c *chunk.Chunk) {
 // Lost counts the chunks of this run for which there was room neither on keepers nor here.
 func (f *Feed) Lost() int64 { return f.lost.Load() }
 
-// CountUnknown takes how many times, in all runs, this origin cannot say what it has lost.
-func (f *Feed) CountUnknown(times int64) { f.unknown.Store(times) }
-
-// Unknown returns what CountUnknown took.
-func (f *Feed) Unknown() int64 { return f.unknown.Load() }
-
 // Chunk takes a chunk that went down the tree. It never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }
 
@@ -110,6 +103,7 @@ func (f *Feed) Unshown(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c}, maxQueued*
 
 func (f *Feed) add(c queuedChunk, room int) {
 	f.newest.Store(c.Seq)
+	f.run.Store(c.Run)
 	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
 	if len(f.chunks) < room {
 		select {

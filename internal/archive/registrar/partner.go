@@ -62,6 +62,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	}
 	p.at, p.heardAt, p.report = from, r.Now(), report
 	r.backlog.take(report)
+	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
 	r.unconfirmed.take(report)
 	return true
 }
@@ -89,7 +90,8 @@ func (r *Registrar) report() rpc.Report {
 	report.Unarchived, report.Unannounced = r.stream.spool.ranges(rpc.MaxReported), r.unannounced.positions(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Inherited = r.backlog.counts()
-	report.LossesUnknown = r.stream.feed.Unknown()
+	unknown := r.stream.feed.CountUnknown(Unknown{})
+	report.LossesUnknown, report.OthersUnknown = unknown.Own, unknown.Other
 	return report
 }
 

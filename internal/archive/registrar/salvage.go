@@ -31,7 +31,7 @@ const (
 // or lost, or was the other origin's. Keepers have those that they stored, and the last few that they watched.
 func (s *stream) salvage(ctx context.Context) {
 	answered, term := map[identity.Key]bool{}, int64(0)
-	var looked catalogue.Heads
+	var looked, searched catalogue.Heads
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		if now := s.duty.term.Load(); now != term {
@@ -64,6 +64,7 @@ func (s *stream) salvage(ctx context.Context) {
 			looked = heads
 		}
 		s.countPlayed(tick)
+		searched = s.findEarlierRuns(searched)
 	}
 }
 

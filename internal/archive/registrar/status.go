@@ -74,7 +74,7 @@ func (r *Registrar) Status() Status {
 	for _, missing := range []rpc.Missing{own, other, gone, report.Inherited} {
 		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped
 	}
-	s.LossesUnknown = r.stream.feed.Unknown() + report.LossesUnknown
+	s.LossesUnknown = r.stream.feed.Unknown()
 	chunks, files := r.unannounced.subtractFrom(r.Catalogue)
 	unconfirmed := r.unconfirmed.count()
 	s.ChunksArchived, s.FilesArchived = max(0, chunks-unconfirmed.chunks), max(0, files-unconfirmed.files)

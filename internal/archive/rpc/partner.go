@@ -21,8 +21,8 @@ type Report struct {
 	// Unarchived has the chunks that it signed itself, and Inherited those that are missing with the other's lost disks.
 	Unarchived Unarchived
 	Inherited  Missing
-	// LossesUnknown counts the times for which it cannot say how much it lost.
-	LossesUnknown int64
+	// LossesUnknown counts the times for which it cannot say how much it lost, and OthersUnknown those that the other origin has ever reported.
+	LossesUnknown, OthersUnknown int64
 	// Unannounced are entries that it has signed, and whose items it does not count as archived.
 	Unannounced []catalogue.Position
 	// Telescopes names those for which it knows of a station.
