@@ -21,7 +21,7 @@ func TestAnOriginConfirmsNoListFromTheMomentThatItIsParted(t *testing.T) {
 	}
 	s.await("the list is current", isCurrent)
 	cut.Store(true)
-	if isCurrent() {
+	if s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus || isCurrent() {
 		t.Error("the list is current, though the other origin may be adding files")
 	}
 	cut.Store(false)
