@@ -37,6 +37,7 @@ func (r *Registrar) Vouch() {
 	r.endRecovery()
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
+	r.recallUnwritten(true)
 	r.checkpointer.vouch()
 }
 
@@ -94,7 +95,7 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 func (r *Registrar) DiskUnconfirmed() bool {
 	totals := r.Catalogue.Totals()
 	unwitnessed := r.grantsHeld.Load() && totals.Items > totals.Chunks // with no file there is nothing to mirror
-	return (r.Recovering() || unwitnessed || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
+	return (r.Recovering() || unwitnessed || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
 // Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.

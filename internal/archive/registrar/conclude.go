@@ -25,6 +25,9 @@ const (
 // conclude alone calls items archived. holders has, for each shelf, the keepers that have taken both it and
 // the entry. It returns those that still count.
 func (r *Registrar) conclude(ctx context.Context, signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) (_ [][]*placement.Keeper, archived bool) {
+	if hasQuorum(holders) {
+		r.noteUnwritten(signed.Position())
+	}
 	for round := 1; hasQuorum(holders) && round <= maxRounds; round++ {
 		asked := r.Now()
 		answers := r.askToVouch(ctx, signed.Position(), holders)

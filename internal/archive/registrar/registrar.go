@@ -70,6 +70,7 @@ type Registrar struct {
 	recovering   atomic.Bool // from that
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
+	unwritten    unwritten
 	duty         duty
 	partner      partner
 	parted       parted
@@ -119,6 +120,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
+	r.unwritten.noted = catalogue.Heads{}
+	r.recallUnwritten(false)
 	r.beginDiskCheck()
 	r.checkpointer.begin(r.unknownAfter)
 	r.grantsHeld.Store(holdsGrants(r.FS))
