@@ -28,6 +28,8 @@ That doubt is now a field of the checkpoint, so keepers pass it on when the orig
 
 - **`ls` and `get` still exit with 0 on a dated list** that has what was asked for. Otherwise every command would fail for good on an archive whose operator never closed it.
 - **An origin that restarts before it has any keeper** confirms no list until its operator vouches for it once. Its disk could be a snapshot, which looks like the disk itself. Its lists are dated meanwhile, so they can still be fetched.
+  That met everybody who stopped a new origin once. A file in the temporary folder now says that the broadcast has archived and revoked nothing, and spares the step. It is void after the computer restarts, since that could be a snapshot too.
+  It does not notice a copy of the folder that has run on another computer meanwhile.
 - **Closing is permanent.** A keeper that has the last checkpoint may never hear anything later, so a reopening would bring the bug back.
 - **WebDAV gets 503, and pages of links do not.** A peer cannot tell `rclone sync` from `rclone copy`. We considered adding a folder that always fails, since rclone deletes nothing after an error. It would still overwrite a correction.
   So `rclone copy --update` has a folder of its own, `/archive/copy/`. Without it, rclone could not fetch an unclosed archive whose origin is gone.
@@ -63,6 +65,9 @@ Now "current" means that the list has all that was archived before the question,
 | Read the other origin, or all but two keepers, after each question | Built. Readers share a reading, and there are at most five a second. Beyond about 70 keepers it takes too long, and the list is only dated. |
 | A new search for each HTTP request | Not built. A search may call every keeper, and rclone makes a request for each folder. |
 | Ask the origin whether a kept search still holds | Built. It is one small call, or two during a show, at most 20 times a second. Downloads of listed files skip it. |
+
+The stricter judge at once found a false "current": an origin with a full disk archived a correction on new keepers, crashed, and forgot both.
+It now notes each such log's length in the name of an empty file. A restored disk has no such note. Asking the operator after every restore would close that case too, and is not built.
 
 The list of chunks is not checked again, since it changes each second. It is current only for the request that caused its search.
 
