@@ -31,6 +31,11 @@ func TestHoldersThatNoStrangerHasReachedAreCalledUnproven(t *testing.T) {
 	if !verifyDoubts(anyPort) {
 		t.Error("verify does not say that strangers may be shut out")
 	}
-	eventually(t, "the console to say so", func() bool { return unproven() == 1 })
+	eventually(t, "the origin to count it", func() bool { return unproven() == 1 })
+	console := openConsole(origin)
+	console.waitText("unproven", "For 1 shelf,")
+	hidden := func() bool { return eval[bool](console, `document.getElementById("unproven").hidden`) }
+	eventually(t, "the console to say so", func() bool { return !hidden() })
 	eventually(t, "a stranger's calls to prove the keepers", func() bool { return !verifyDoubts("127.0.0.3:0") && unproven() == 0 })
+	eventually(t, "the console's line to go", hidden)
 }

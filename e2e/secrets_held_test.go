@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"umbra/internal/base/lacking"
 	"umbra/internal/net/ownaddr"
+	"umbra/lab/knownbug"
 )
 
 // fromAfar rewrites a URL so that this computer does not reach it through loopback.
@@ -64,4 +68,77 @@ func TestABackupTakesRemoteEncodersOnceItHasMetTheOther(t *testing.T) {
 	t.Parallel()
 	_, backup := startPair(t)
 	eventually(t, "the hold to end", func() bool { return !backup.warns("secrets-held") })
+}
+
+func TestAProxyOnARestoredOriginsComputerLetsNoOldTokenIn(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	first.stop()
+	restored := startOrigin(t, "--data", folderWithKeyOf(t, first))
+	for _, header := range []string{"Forwarded", "X-Forwarded-For", "X-Real-IP", "Via"} {
+		for token, want := range map[string]int{first.Token: http.StatusUnauthorized, restored.Token: http.StatusOK} {
+			request, err := http.NewRequestWithContext(t.Context(), "GET", restored.HTTP+"/control/ingest", nil)
+			must(t, err)
+			request.Header.Set("Authorization", "Bearer "+token)
+			request.Header.Set(header, "192.0.2.7")
+			response, err := http.DefaultClient.Do(request)
+			must(t, err)
+			response.Body.Close()
+			if response.StatusCode != want {
+				t.Errorf("with %s, a token got %d in place of %d", header, response.StatusCode, want)
+			}
+		}
+	}
+}
+
+// replaceSecretsInACopy leaves the origin's own folder as a snapshot of its whole disk would.
+func replaceSecretsInACopy(t *testing.T, origin *node) (later *node) {
+	origin.stop()
+	folder := t.TempDir()
+	must(t, os.CopyFS(folder, os.DirFS(origin.data)))
+	later = origin.startAgain("--data", folder)
+	later.data = folder
+	return replaceSecrets(t, later)
+}
+
+func TestASnapshotAsksItsKeepersBeforeItTakesAToken(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t), "--http", ":0")
+	keepers := startKeepers(t, first, 3)
+	first.waitForThreeKeepers()
+	later := replaceSecretsInACopy(t, first)
+	waitForSealedSecrets(t, keepers[0])
+	later.kill()
+	rolledBack := first.startAgain()
+	ready := time.Now()
+	// The origin waits for 2 s at most, which the keepers can miss on a busy machine.
+	if takesToken(t, fromAfar(t, rolledBack.HTTP), first.Token) && time.Since(ready) < time.Second {
+		t.Error("the token that was replaced works again")
+	}
+	eventually(t, "the new token to work", func() bool { return takesToken(t, fromAfar(t, rolledBack.HTTP), newToken) })
+}
+
+func TestASnapshotWhosePeersAreOffBringsBackNoSecretThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--http", ":0")
+	replaceSecretsInACopy(t, first).stop()
+	var seen error
+	if takesToken(t, fromAfar(t, first.startAgain().HTTP), first.Token) {
+		seen = errors.New("the token that was replaced works again")
+	}
+	knownbug.Open(t, "An origin that was rolled back to a disk snapshot, or was off while the other origin replaced the secrets, takes the old token and stream key if no peer answers within 2 s of its start.", seen)
+}
+
+func TestARestartWithEveryKeeperOffNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t), "--rtmp", ":0")
+	keepers := startKeepers(t, origin, 3)
+	origin.waitForThreeKeepers()
+	origin.stop()
+	for _, keeper := range keepers {
+		keeper.kill()
+	}
+	origin = origin.startAgain()
+	publish(t, fromAfar(t, origin.RTMPURL))
+	origin.waitState("live")
 }

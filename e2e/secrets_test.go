@@ -69,6 +69,14 @@ func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
 	}
 }
 
+func waitForSealedSecrets(t *testing.T, keeper *node) {
+	record := []byte("setting/" + base64.RawURLEncoding.EncodeToString([]byte("secret")))
+	eventually(t, "a keeper to have both sealed secrets", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(keeper.data, "archive/catalogue/*.log"))
+		return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Count(text, record) >= 2 })
+	})
+}
+
 func restoreBesideKeepers(t *testing.T, count, off int) {
 	origin := startOrigin(t, "--listen", ownPort(t))
 	restored, oldToken := folderWithKeyOf(t, origin), origin.Token
@@ -83,11 +91,7 @@ func restoreBesideKeepers(t *testing.T, count, off int) {
 		return s.Archive.Origin.Takers.Hosts == count
 	})
 	origin = replaceSecrets(t, origin)
-	record := []byte("setting/" + base64.RawURLEncoding.EncodeToString([]byte("secret")))
-	eventually(t, "a keeper to have both sealed secrets", func() bool {
-		logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
-		return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Count(text, record) >= 2 })
-	})
+	waitForSealedSecrets(t, keepers[0])
 	for _, keeper := range keepers[count-off:] {
 		keeper.kill()
 	}

@@ -32,8 +32,20 @@ A restarted origin takes the other origin's word, even if that one has just been
 ## Secrets
 
 Refusing every encoder after a restore had been rejected, since a show cannot wait. It need not. The origin prints a token for this run, takes the old secrets from loopback,
-and one click admits them from elsewhere. A plain restart does not hold them, so a snapshot of the whole disk still brings old secrets back until a keeper answers.
-Holding them at every start would leave an origin that restarts unattended, with no keeper, without a picture.
+and one click admits them from elsewhere. At first a plain restart did not hold them at all. A snapshot of the whole disk then took a replaced token in its first request, with three keepers up that knew better.
+One request is enough to end the broadcast.
+
+| At a start on the origin's own disk | Result |
+| --- | --- |
+| Take the secrets at once | Wrong after any rollback, for as long as the peers need to answer |
+| Refuse them until a peer answers | ffmpeg exits when it is refused, so every restart would need somebody at the encoder |
+| Keep callers waiting until a peer answers, without a limit | With every peer off, or none yet, a power cut ends the show until the operator comes |
+| Keep them waiting for 2 s at most | Chosen. A disk that knew no peer does not wait. |
+
+**Why no program can close the rest.** Take two histories. In one the power fails, and the origin starts again unattended while no peer answers. In the other a snapshot was taken at that instant,
+the stream key was replaced later, and the snapshot is started while no peer answers. The disk is the same bit for bit, the computer has just booted in both, and an encoder sends the same bytes.
+A program must therefore act alike in both. If it refuses, the first history breaks the promise that viewers play again within 5 s of a restarted origin's stream. If it accepts, the second takes a replaced key.
+So refusing is possible here, but only by giving up a promise after one common fault, to guard against three rare things together: a leak, a rollback and silent peers. It stays a known issue.
 
 ## Wrong guesses
 

@@ -19,8 +19,8 @@ and TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint failed, so the r
 
 ## An old copy of origin.key brings back old secrets
 
-The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bugs/old-key-brings-back-secrets.md). To close the time before that, it would have to refuse
-its console and its encoder until they answer. Most broadcasts start with no keeper, and a restore in the middle of a show cannot wait for them.
+The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bugs/old-key-brings-back-secrets.md). For the time before that, it
+[holds the secrets back](sure-decisions.md#secrets). Only a snapshot of the whole disk, with every peer silent, has no complete fix.
 
 ## Decisions on both sides of a split, with wrong clocks
 

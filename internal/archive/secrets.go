@@ -20,6 +20,12 @@ func (o *Origin) Informed() bool {
 	return r != nil && r.Informed()
 }
 
+// HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.
+func (o *Origin) HeardKnownPeers() bool {
+	r := o.registrar.Load()
+	return r != nil && r.HeardKnownPeers()
+}
+
 // KeepSecrets records that the secrets are confirmed, though the archive may still wait for its keepers.
 func (o *Origin) KeepSecrets() error {
 	r := o.registrar.Load()

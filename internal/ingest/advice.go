@@ -84,6 +84,12 @@ func wrongKey(src source) health.Warning {
 		Advice: "If it is yours, copy the address that the origin printed: in OBS, Stream > Server and Stream Key."}
 }
 
+func keyHeld(src source) health.Warning {
+	return health.Warning{Code: codeWrongKey, Severity: health.Critical,
+		Text:   fmt.Sprintf("An encoder (%s) has the stream key, and was refused because this origin cannot tell yet whether that key was replaced.", src),
+		Advice: "If it was not, choose \"Keep the old stream key\" on the console, and start the encoder again."}
+}
+
 func connectionFailed(src source, why error) health.Warning {
 	return health.Warning{Code: codeConnection, Severity: health.Notice,
 		Text:   fmt.Sprintf("A connection (%s) ended without a usable stream: %v.", src, why),

@@ -66,7 +66,7 @@ type Config struct {
 	Sink Sink
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
-	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows.
+	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows. It may wait, and is asked before the key is compared.
 	Bars func(from string) bool
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
 	Rate   func() unit.Rate

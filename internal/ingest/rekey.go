@@ -9,7 +9,19 @@ import (
 
 func (in *input) key() string { return *in.secret.Load() }
 
-func (in *Ingest) barred(src source) bool { return in.bars != nil && in.bars(src.from) }
+// admit returns the input whose key an encoder has shown. If it refuses the encoder, it tells the operator why.
+func (in *Ingest) admit(src source, showsKeyOf func(*input) bool) *input {
+	barred := in.bars != nil && in.bars(src.from)
+	found := in.find(showsKeyOf)
+	switch {
+	case found == nil:
+		in.health.RaiseFor(wrongKey(src), eventShownFor)
+	case barred:
+		in.health.RaiseFor(keyHeld(src), eventShownFor)
+		return nil
+	}
+	return found
+}
 
 // telescopeKey follows from the stream key and the name, so a backup origin takes the same one, and it tells nothing about the others.
 func telescopeKey(streamKey, name string) string {

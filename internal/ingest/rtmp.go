@@ -80,9 +80,12 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	})
 	// The key may be anywhere in the address, so that it makes no difference how that was split
 	// between OBS's Server and Stream Key.
-	input := in.find(func(i *input) bool { return slices.ContainsFunc(address, i.hasKey) })
-	if err == nil && (!publish || input == nil || in.barred(src)) {
-		in.health.RaiseFor(wrongKey(src), eventShownFor)
+	showsKeyOf := func(i *input) bool { return publish && slices.ContainsFunc(address, i.hasKey) }
+	var input *input
+	if err == nil {
+		input = in.admit(src, showsKeyOf)
+	}
+	if err == nil && input == nil {
 		reject(conn, peer, "authentication failed")
 		peer = nil
 	}

@@ -110,9 +110,8 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			return err
 		}
 		src := source{"SRT", req.RemoteAddr().String()}
-		input := l.in.find(func(i *input) bool { return i.admits(req) })
-		if input == nil || l.in.barred(src) {
-			l.in.health.RaiseFor(wrongKey(src), eventShownFor)
+		input := l.in.admit(src, func(i *input) bool { return i.admits(req) })
+		if input == nil {
 			req.Reject(srt.REJ_BADSECRET)
 			continue
 		}

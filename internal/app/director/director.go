@@ -128,6 +128,20 @@ func (d *Director) Run(ctx context.Context) error {
 	}
 }
 
+// CatchUp returns once the decisions that the archive's log has by now are carried out.
+func (d *Director) CatchUp() {
+	d.apply() // reads the log, but only after Parts.Follow
+	d.apply()
+}
+
+// AgreesWithOther reports whether the other origin answers, and has the same decisions.
+func (d *Director) AgreesWithOther() (agrees bool) {
+	if otherIsPresent(d.parts.Peer.Status()) {
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { agrees = !node.Untold(now) })
+	}
+	return agrees
+}
+
 // hearWithin is how long after its start an origin waits to be told what was on air, before it goes by its own picture.
 const hearWithin = 10 * time.Second
 

@@ -1,15 +1,28 @@
 package origin
 
 import (
+	"context"
 	"crypto/rand"
 	"net/http"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
+	"umbra/internal/base/wait"
+)
+
+const (
+	// askPeersFor is how long after any start callers on other computers wait for the origin to ask its peers whether the secrets were replaced.
+	// The stream must be back within 5 s, even if every peer is off.
+	askPeersFor = 2 * time.Second
+	// answerPoll is how often it looks for their answer meanwhile.
+	answerPoll = 10 * time.Millisecond
+	// releasePoll is how often an origin that holds its secrets looks after that.
+	releasePoll = 250 * time.Millisecond
 )
 
 // secretHold guards an origin that starts from its key alone, or from a copy. Its token and stream key may have leaked and been
@@ -18,7 +31,8 @@ type secretHold struct {
 	on atomic.Bool
 	// ownToken is made for this run, so that the operator can reach the console meanwhile. It works for as long as standsFor is the token.
 	ownToken, standsFor string
-	informed            bool // as of the last applySecrets
+	// asked is closed once the peers have answered, or askPeersFor is over. A snapshot of a whole disk looks like a plain restart, so each start asks.
+	asked <-chan struct{}
 }
 
 var secretsHeld = health.Warning{
@@ -30,6 +44,9 @@ var secretsHeld = health.Warning{
 
 // holdOldSecrets must come before the archive opens, and before anybody can connect.
 func (o *origin) holdOldSecrets() {
+	asking, answered := context.WithCancel(context.Background())
+	o.hold.asked = asking.Done()
+	o.Go(func(ctx context.Context) error { return o.confirmSecrets(ctx, answered) })
 	if !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path) {
 		o.hold.ownToken, o.hold.standsFor = rand.Text(), o.secrets.current().Token
 		o.hold.on.Store(true)
@@ -50,19 +67,51 @@ func (o *origin) releaseSecrets() error {
 	return nil
 }
 
-// releaseOnceInformed ends the hold one round of applying decisions after the archive has heard enough. What it heard is in force by then.
-func (o *origin) releaseOnceInformed() {
-	if o.hold.informed {
-		o.releaseSecrets() // if this fails, the next round tries again
+// confirmSecrets lets callers in as the peers answer. What those know is put in force first.
+func (o *origin) confirmSecrets(ctx context.Context, answered func()) error {
+	asking, cancel := context.WithTimeout(ctx, askPeersFor)
+	defer cancel()
+	for asking.Err() == nil && !o.hasHeardPeers() {
+		wait.For(asking, answerPoll)
 	}
-	o.hold.informed = o.hold.on.Load() && o.keep.Informed()
+	context.AfterFunc(asking, answered) // the next step may hang with the disk
+	o.applyAnswers()
+	answered()
+	for o.hold.on.Load() && wait.For(ctx, releasePoll) {
+		o.applyAnswers()
+	}
+	return nil
 }
 
-// bars reports whether the hold shuts out a caller, given its host and port.
-func (h *secretHold) bars(from string) bool {
-	caller, _ := netip.ParseAddrPort(from)
-	return h.on.Load() && !caller.Addr().Unmap().IsLoopback()
+func (o *origin) hasHeardPeers() bool {
+	if o.hold.on.Load() {
+		return o.keep.Informed()
+	}
+	return o.FreshKey || o.keep.HeardKnownPeers() || o.director.AgreesWithOther()
 }
+
+func (o *origin) applyAnswers() {
+	informed := o.keep.Informed()
+	o.director.CatchUp()
+	if informed {
+		o.releaseSecrets() // if this fails, the next call tries again
+	}
+}
+
+// isLocal reports whether a caller is on this computer, given its host and port.
+func isLocal(from string) bool {
+	caller, _ := netip.ParseAddrPort(from)
+	return caller.Addr().Unmap().IsLoopback()
+}
+
+// barsRemote reports whether callers on other computers are shut out. Just after the start it waits, and the secrets may change meanwhile.
+func (h *secretHold) barsRemote() bool {
+	<-h.asked
+	return h.on.Load()
+}
+
+// bars is ingest.Config.Bars.
+func (h *secretHold) bars(from string) bool { return !isLocal(from) && h.barsRemote() }
 
 // shownToken is the token to give the operator.
 func (o *origin) shownToken() string {
@@ -78,12 +127,13 @@ var proxyHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}
 
 // guard admits a request to the controls.
 func (o *origin) guard(r *http.Request) *httpapi.Refusal {
-	refusal := httpapi.TokenGuard(o.shownToken())(r)
 	proxied := slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
-	if refusal == nil || o.hold.bars(r.RemoteAddr) || proxied && o.hold.on.Load() {
-		return refusal
+	local := isLocal(r.RemoteAddr) && !proxied
+	hasToken := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil }
+	if hasToken() && (local || !o.hold.barsRemote() && hasToken()) {
+		return nil
 	}
-	return httpapi.TokenGuard(o.secrets.current().Token)(r)
+	return httpapi.TokenGuard(o.shownToken())(r)
 }
 
 // routeVouching adds the controls by which the operator answers for what no peer can.

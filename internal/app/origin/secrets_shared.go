@@ -122,7 +122,6 @@ func (x *secretExchange) exchange(set decision.Set) (news []decision.Decision) {
 
 // applySecrets shuts out whoever has used a secret that was replaced elsewhere.
 func (o *origin) applySecrets() {
-	defer o.releaseOnceInformed()
 	before := o.secrets.current()
 	o.director.Merge(o.secrets.exchange(o.director.Decisions())...)
 	after := o.secrets.current()

@@ -149,6 +149,11 @@ func (r *Registrar) heardSinceDisk() bool {
 	return !c.isPending() || heardEnough(earlier, unheard) || r.hasLaterCheckpoint() && !areQuorum(unheard)
 }
 
+// HeardKnownPeers is like Informed, but waits for no dead keeper once enough have answered, and for nobody if the disk knew no peer.
+func (r *Registrar) HeardKnownPeers() bool {
+	return r.Informed() || r.heardSinceDisk() || len(r.unheardSinceDisk()) == 0 && !r.checkpointer.isPaired()
+}
+
 // hasNobodyToAsk reports whether a disk that is no copy knew too few keepers to have archived anything, and the others have been read.
 // The other origin, if there is one, first gets the time to answer.
 func (r *Registrar) hasNobodyToAsk() bool {
