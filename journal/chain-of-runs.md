@@ -34,6 +34,12 @@ One package merges runs by those records. [The manual](../docs/chain.md) has the
 
 The simulator now makes the replay at the end of every run with keepers, and fails if that lacks an archived second, or goes back where it has no note.
 
+| Run | Result |
+| --- | --- |
+| `random --backup`, seeds 1 to 500 at 622e6ea2 and 501 to 1,000 at 3aa308fd | No viewer played a second twice, nothing archived was lost, and no replay failed that check. Seven schedules failed otherwise: in four the last viewer needed 17 to 18 s (105, 834, 863, 945), one left two files unarchived (775), and two archived a second from off air (564, 813). |
+| The same, seeds 1 to 300, against 2801a211 | 1,737 chunks lost after admission, against 1,912 |
+| `sim failover`, seeds 1 to 3, at 3aa308fd | None of 157,000 chunks lost in any |
+
 ## What could not be deleted
 
 The guess was that the record would replace the rivalry between two acting origins, and the measuring of how much later one feed is. It does not. A record says how runs fit together afterwards.
