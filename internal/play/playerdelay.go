@@ -24,6 +24,8 @@ type playerDelay struct {
 	length  time.Duration
 	leaving bool // the last segment was left out
 	settled int  // chunks in a row that were no part of a burst
+	// sinceKeyframe is how long after a keyframe the last chunk began, and keyframeEvery is the time between the last two of those.
+	sinceKeyframe, keyframeEvery time.Duration
 }
 
 // note takes each chunk, whether players get it or not.
@@ -35,6 +37,12 @@ func (p *playerDelay) note(c media.Content, came time.Time) {
 		p.settled++
 	default:
 		p.settled = 0
+	}
+	p.sinceKeyframe += p.length
+	if c.Break {
+		p.sinceKeyframe, p.keyframeEvery = 0, 0
+	} else if c.Settings != nil {
+		p.sinceKeyframe, p.keyframeEvery = 0, p.sinceKeyframe
 	}
 	p.came, p.length = came, (&media.Segment{Video: c.Video}).Length().Duration()
 }
@@ -48,6 +56,8 @@ func (p *playerDelay) admits(seg *media.Segment, mostInPlayer time.Duration) boo
 	}
 	// A slow camera's first two pictures come together, and its players need the one in hand.
 	limit := mostInPlayer + max(0, p.length-time.Second)
-	p.leaving = p.zero.Sub(ifShownAtOnce) > limit && (p.leaving || p.settled >= settledAfter)
+	// The player gets nothing more until a keyframe, so what it has in hand must last until then.
+	inHand, untilKeyframe := p.zero.Sub(ifShownAtOnce), p.keyframeEvery-p.sinceKeyframe
+	p.leaving = inHand > limit && inHand >= untilKeyframe && (p.leaving || p.settled >= settledAfter)
 	return !p.leaving
 }

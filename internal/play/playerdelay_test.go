@@ -108,3 +108,22 @@ func TestAPlayerGetsEveryLongExposureThoughTheFirstTwoCameTogether(t *testing.T)
 		t.Errorf("%d were left out", leftOut)
 	}
 }
+
+// A player can go on only from a keyframe, and ffmpeg makes one every 10 s unless it is told otherwise.
+func TestNoMoreIsLeftOutThanAPlayerHasInHandThoughKeyframesAreRare(t *testing.T) {
+	const stall = 4
+	for from := 10; from < 20; from++ {
+		var chunks []arrival
+		for n := range 40 {
+			c := onTime(n, second(t, uint64(n), n%10 == 0))
+			if n >= from {
+				c.came = max(c.came, time.Duration(from+1+stall)*time.Second)
+			}
+			chunks = append(chunks, c)
+		}
+		lag, leftOut := watchFrom(t, chunks, func(h *Hub) *segmentCache { return &h.cache })
+		if leftOut > stall || lag > time.Second+mostInHLSPlayer {
+			t.Errorf("after a stall at second %d, %d chunks are left out and the player is %v from live", from, leftOut, lag)
+		}
+	}
+}
