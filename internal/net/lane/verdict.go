@@ -155,7 +155,7 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 	if count[calm] == 0 && stream.Times(float64(heard)) >= u.capacity.Times(mayFillUplink) {
 		witnesses += count[unsureWitness]
 	}
-	u.atFault = witnesses >= 2 && witnesses > count[calm] || parentQueue > StrainQueue && 2*strained >= heard
+	u.atFault = witnesses >= 2 && witnesses > count[calm]+count[quiet] || parentQueue > StrainQueue && 2*strained >= heard
 	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
@@ -166,6 +166,9 @@ const (
 	abstains testimony = iota
 	sureWitness
 	unsureWitness
+	// quiet shows no strain, but may be too new or too lossy to show anything.
+	quiet
+	// calm has carried the stream, and has just reported no strain.
 	calm
 )
 
@@ -173,8 +176,10 @@ const (
 // that is catching up, which can fill a downlink too, or one whose queue stands still, as behind a download in its own home.
 func (p *Path) testifies(now unit.Instant, stream unit.Rate) testimony {
 	switch {
-	case !p.Strained(now):
+	case !p.strained && p.wideEnough && now.Sub(p.lastAt) < judgementLasts:
 		return calm
+	case !p.Strained(now):
+		return quiet
 	case !p.overloaded || p.narrow || p.last.Busy || p.arriving() >= stream.Times(keepsPace):
 		return abstains
 	case p.wideEnough:

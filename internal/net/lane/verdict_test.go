@@ -24,6 +24,10 @@ func cuts(upload unit.Rate, groups ...group) bool {
 			p := &Path{Host: wire.HostOf(netip.AddrFrom4([4]byte{198, 51, byte(g), byte(i / group.each)}))}
 			var f wire.Feedback
 			p.Feedback(start, &f, stream)
+			paths = append(paths, p)
+			if !group.carried && !group.slow {
+				continue // it has only just come
+			}
 			for step, whole := range []bool{group.carried, !group.slow} {
 				rate := stream.Times(1.06)
 				if !whole {
@@ -32,7 +36,6 @@ func cuts(upload unit.Rate, groups ...group) bool {
 				f.Got, f.Bytes = f.Got+50, f.Bytes+uint32(rate.Bytes(500*ms))
 				p.Feedback(start+unit.Instant(500*ms)*unit.Instant(step+1), &f, stream)
 			}
-			paths = append(paths, p)
 		}
 	}
 	var u Uplink
@@ -56,6 +59,7 @@ func TestChildrensSlowLinesAreNotTakenForTheParents(t *testing.T) {
 		"slow phones beside one calm child":   {origin, []group{{20, 1, false, true}, fast}, false},
 		"the uplink sags under two children":  {server, []group{{2, 1, true, true}}, true},
 		"the uplink sags under three schools": {origin, []group{{3, 8, true, true}}, true},
+		"a newcomer cannot acquit the uplink": {origin, []group{{20, 1, false, true}, {1, 1, false, false}}, true},
 		"the declared upload was never there": {origin, []group{{20, 1, false, true}}, true},
 	} {
 		if got := cuts(c.upload, c.groups...); got != c.cuts {
