@@ -41,6 +41,7 @@ describes the product as it is today.
 - [What goes first on an uplink](uplink-order.md)
 - [Sharing a line with other traffic](good-neighbour.md)
 - [Where the bytes beside the stream go](bytes-beside-the-stream.md)
+- [How much a peer may send](upload-budget.md)
 - [One relay and hundreds of children](many-children.md)
 - [A peer's event loop](peer-loop.md)
 - [Protocol 2](protocol-2.md)

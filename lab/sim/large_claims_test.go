@@ -51,10 +51,10 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 }
 
 // tooCostly have limits that mean something only at their full size, which takes too long.
-var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
+var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab", "crowd-small", "schools"}
+var targets = []string{"crowd", "crowd-lab", "crowd-small", "origin-sags", "schools"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte
