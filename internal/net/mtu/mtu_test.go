@@ -40,6 +40,33 @@ func TestOnlyALineThatDropsEveryFullDatagramIsBlamed(t *testing.T) {
 	}
 }
 
+// The numbers are those that a real parent's datagrams had on such a line, until the viewer gave up.
+func TestALineIsBlamedThoughTheParentSlowsDown(t *testing.T) {
+	arrived := []uint32{1, 11, 24, 36, 57, 87, 122, 166, 219, 236, 294}
+	for name, c := range map[string]struct{ idle, lanes, perLane int }{
+		"on joining":                  {0, 1, len(arrived)},
+		"after a wait for the show":   {5000, 1, len(arrived)},
+		"with parents that it leaves": {0, 3, 5},
+	} {
+		var w Watch
+		blamed := false
+		for lane := range wire.ConnID(c.lanes) {
+			take := func(num uint32) {
+				blamed = w.Take(time.Unix(1e9, 0), &wire.Packet{Local: 1 + lane, Num: num}, 700) || blamed
+			}
+			for num := range uint32(c.idle) {
+				take(num)
+			}
+			for _, num := range arrived[:c.perLane] {
+				take(uint32(c.idle) + num)
+			}
+		}
+		if !blamed {
+			t.Errorf("%s: the line is not blamed", name)
+		}
+	}
+}
+
 func TestADetourLastsOnlyWhileTCPAnswers(t *testing.T) {
 	for answered, want := range map[time.Duration]time.Duration{0: tcpPatience, time.Minute: time.Minute + tcpPatience, time.Hour: detourFor} {
 		var d Detour

@@ -11,6 +11,10 @@ import (
 const (
 	// holesJudged is how many separate losses are judged together. A stream of 2 Mbps has that many slices in 2 s.
 	holesJudged = 48
+	// leastHoles are enough if they add up to manyMissing datagrams. A parent that hears of such loss slows down, and sends few more slices.
+	leastHoles, manyMissing = 8, 100
+	// wholeRun short datagrams with none missing between them show that no full ones are being sent.
+	wholeRun = 16
 	// provenFor is how long one full datagram clears the line. In that time a viewer leaves a parent that only pretends to send them.
 	provenFor = 4 * time.Second
 )
@@ -18,14 +22,20 @@ const (
 // Watch follows the numbers of the lane that brings the stream. The zero value is ready.
 type Watch struct {
 	fullAt time.Time
+	lane   wire.ConnID
+	next   uint32
 	series
 }
 
-// series is the short datagrams that have come on one lane since the last full one on any.
+// series is the short datagrams that have come since the last full one. It goes on across lanes, since the viewer soon leaves a parent on such a line.
 type series struct {
-	lane                 wire.ConnID
-	next                 uint32
 	came, missing, holes int
+	sinceHole            int
+}
+
+// mostlyHoles reports whether most of the datagrams that came were the ends of larger slices.
+func (s series) mostlyHoles() bool {
+	return s.holes >= leastHoles && s.missing >= manyMissing && 2*s.holes > s.came
 }
 
 // Take notes a datagram that a lane's keys have opened, and reports whether it completes the evidence against the line.
@@ -35,14 +45,19 @@ func (w *Watch) Take(now time.Time, p *wire.Packet, size int) (tooSmall bool) {
 	case size >= wire.MaxDatagram:
 		w.fullAt, w.series = now, series{}
 	case p.Local != w.lane && p.Msg == nil:
-		w.series = series{lane: p.Local, next: p.Num + 1}
+		w.lane, w.next = p.Local, p.Num+1
 	case p.Local == w.lane && p.Num < w.next: // it was only late
 		w.came, w.missing = w.came+1, w.missing-1
 	case p.Local == w.lane:
 		skipped := int(p.Num - w.next)
 		w.came, w.missing, w.holes, w.next = w.came+1, w.missing+skipped, w.holes+min(skipped, 1), p.Num+1
-		if w.holes == holesJudged {
-			tooSmall = 2*w.missing >= w.came && now.Sub(w.fullAt) > provenFor
+		w.sinceHole++
+		if skipped > 0 {
+			w.sinceHole = 0
+		}
+		judged := w.holes == holesJudged
+		tooSmall = (w.mostlyHoles() || judged && 2*w.missing >= w.came) && now.Sub(w.fullAt) > provenFor
+		if tooSmall || judged || w.holes == 0 || w.sinceHole == wholeRun {
 			w.series = series{}
 		}
 	}
