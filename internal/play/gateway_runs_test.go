@@ -2,6 +2,7 @@ package play
 
 import (
 	"bytes"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -224,6 +225,28 @@ func (s split) expectAgreement(t *testing.T, mayPassOver int) {
 	t.Helper()
 	moved, stayed := s.sides(t)
 	expectSameCounts(t, newestFile(t, mayPassOver, moved...), newestFile(t, 0, stayed...))
+	if one, other := lastPlaylist(t, moved), lastPlaylist(t, stayed); len(one) == 0 || !maps.Equal(one, other) {
+		t.Errorf("one gateway ends with %v, and the other with %v", one, other)
+	}
+}
+
+// lastPlaylist gives a gateway the chunks, and fails if it ever lists two segments under one number.
+func lastPlaylist(t *testing.T, chunks []*chunk.Chunk) (list map[int]listedSegment) {
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		named := map[int]string{}
+		for _, c := range chunks {
+			h.Chunk(c)
+			synctest.Wait()
+			list = listedBy(g)
+			for number, s := range list {
+				if before, again := named[number]; again && before != s.uri {
+					t.Errorf("number %d is %s, and it was %s", number, s.uri, before)
+				}
+				named[number] = s.uri
+			}
+		}
+	})
+	return list
 }
 
 func TestAGatewayGivesNoNumberToTwoSegmentsWhenASplitHeals(t *testing.T) {
