@@ -39,23 +39,41 @@ func originWithClock(t *testing.T, data, listen string, ahead *atomic.Int64) *no
 	}
 }
 
-func TestTheArchivesDatesAndTheMarkersFollowAClockThatIsSet(t *testing.T) {
-	t.Parallel()
-	var ahead atomic.Int64
+// markedShow starts a show on a clock that is an hour behind, and marks a contact in it. Storing zero sets that clock right.
+func markedShow(t *testing.T) (origin *node, ahead *atomic.Int64) {
+	ahead = new(atomic.Int64)
 	ahead.Store(int64(-time.Hour))
-	began := time.Now().Add(-time.Second).UTC().Format(time.RFC3339)
-	origin := originWithClock(t, t.TempDir(), anyPort, &ahead)
+	origin = originWithClock(t, t.TempDir(), anyPort, ahead)
 	startKeepers(t, origin, 3)
 	feed(t, origin, 'a')
-	lists := func(span ...string) bool {
-		listed, _ := umbra(t, append([]string{"archive", "ls", origin.Link, "--stream"}, span...)...).Output()
-		return bytes.Contains(listed, []byte("stream/1-"))
-	}
-	eventually(t, "the first chunk to be archived", func() bool { return lists() })
+	eventually(t, "the first chunk to be archived", func() bool { return origin.listsFirstChunk() })
 	origin.control("mark", `{"name":"C2"}`, http.StatusNoContent)
+	return origin, ahead
+}
+
+func (n *node) listsFirstChunk(span ...string) bool {
+	listed, _ := umbra(n.t, append([]string{"archive", "ls", n.Link, "--stream"}, span...)...).Output()
+	return bytes.Contains(listed, []byte("stream/1-"))
+}
+
+func TestTheArchivesDatesAndTheMarkersFollowAClockThatIsSet(t *testing.T) {
+	t.Parallel()
+	began := time.Now().Add(-time.Second).UTC().Format(time.RFC3339)
+	origin, ahead := markedShow(t)
 	ahead.Store(0)
-	eventually(t, "the first chunk to have its true date", func() bool { return lists("--from", began) })
-	eventually(t, "the marker to be beside it", func() bool { return lists("--at", "C2", "--within", "5m") })
+	eventually(t, "the first chunk to have its true date", func() bool { return origin.listsFirstChunk("--from", began) })
+	eventually(t, "the marker to be beside it", func() bool { return origin.listsFirstChunk("--at", "C2", "--within", "5m") })
+}
+
+// No chunk carries the correction then, so the show keeps its dates.
+func TestMarkersStayWithTheirSecondsIfTheClockIsSetAfterTheShow(t *testing.T) {
+	t.Parallel()
+	origin, ahead := markedShow(t)
+	origin.control("end", "", http.StatusNoContent)
+	origin.waitState("ended")
+	ahead.Store(0)
+	time.Sleep(3 * time.Second) // the origin reads its clock once a second
+	eventually(t, "the marker to be beside the show", func() bool { return origin.listsFirstChunk("--at", "C2", "--within", "5m") })
 }
 
 func TestSegmentNumbersRiseAcrossARestoreWithTheClockSetBack(t *testing.T) {

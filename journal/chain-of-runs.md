@@ -76,6 +76,7 @@ The failover did leave package `tree`, and reaches it only through `roles.go`.
 - Late seconds were first placed by their dates. With one feed 1 to 5 s behind and breaks in it, 6 of 700 random schedules then had a wrong replay. Their record now names the chunk that they follow.
 - A chunk first counted as signed from its first byte. An origin that stood by in the middle of one never archived it, which a run with real processes showed in two outages of four.
 - A new run that heard of the old counts before its first chunk leapt at every takeover. It now goes on from the other origin's counts first.
+- Markers first moved as soon as the clock was set. After the show's end no chunk carries the correction, so they moved away from their seconds. They now move only while the show is live.
 
 ## What stays unknown
 

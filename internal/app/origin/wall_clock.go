@@ -8,6 +8,7 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/failover"
 )
 
@@ -19,7 +20,9 @@ func (o *origin) followWallClock(_ context.Context, s peer.Status) {
 		wall = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
 		waiting, ahead = node.FollowWallClock(now, wall), wall.Sub(now)
 	})
-	if waiting != 0 || wall.Sub(s.OriginNow).Abs() < time.Second { // otherwise this computer's clock may be the wrong one
+	trusted := waiting != 0 || wall.Sub(s.OriginNow).Abs() < time.Second // otherwise this computer's clock may be the wrong one
+	// Only a new chunk corrects the dates of the earlier ones, and a marker must stay with its second.
+	if trusted && s.State == playout.Live {
 		o.director.RedateMarkers(ahead)
 	}
 	o.Health.RaiseIf(waiting != 0, health.Warning{
