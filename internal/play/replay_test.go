@@ -2,6 +2,7 @@ package play
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // replayOf has count keyframe chunks, step apart.
@@ -74,4 +76,17 @@ func TestAReplayKeepsTheSecondsAfterAnOriginMovedAboveARivalBetweenKeyframes(t *
 	if list := replay.fetch("replay.m3u8"); strings.Count(list, ".m4s") != 6 {
 		t.Errorf("playlist:\n%s", list)
 	}
+}
+
+func TestAReplayKeepsASecondThatTheOtherOriginGaveBetweenKeyframes(t *testing.T) {
+	replay := replayOf(t, 6, time.Second)
+	for i := range replay.Entries {
+		replay.Entries[i].Seq, replay.Entries[i].Keyframe = chunk.Number(1, uint32(100+i)), i%4 == 0
+	}
+	replay.Entries[2].Seq = chunk.Number(2, 102)
+	var seen error
+	if count := strings.Count(replay.fetch("replay.m3u8"), ".m4s"); count != 6 {
+		seen = fmt.Errorf("it lists %d of 6 seconds", count)
+	}
+	knownbug.Open(t, "If the other origin fills a hole between two keyframes, the replay skips from there to the next keyframe.", seen)
 }

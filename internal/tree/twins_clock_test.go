@@ -1,11 +1,13 @@
 package tree_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
 )
 
 // runWithWalls passes the time, while each origin's wall clock is so far ahead of the broadcast's first.
@@ -104,4 +106,17 @@ func TestAClockThatIsSetDuringTheShow(t *testing.T) {
 	w.first.node.Feed.Connected()
 	w.runWithWalls(3, time.Hour, time.Hour)
 	expectTrueDates("after the broadcast's clock has followed")
+}
+
+// Only the wall clock shows the pause, so the origin is given the same readings as if that clock had been wrong.
+func TestAPauseOfAVirtualMachineMovesNoEarlierDate(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(1)
+	w.runWithWalls(3, time.Hour, time.Hour)
+	var seen error
+	if first := w.archive[0]; chain.ClocksOf(w.archive).Date(first.Place()) != first.Time {
+		seen = fmt.Errorf("chunk %d has a new date", first.Seq)
+	}
+	knownbug.Open(t, "If an origin's virtual machine is paused and its clock is then set forward, the show's earlier dates and markers move forward too.", seen)
 }
