@@ -180,7 +180,8 @@ func (w *world) start(p *peer) *peer {
 		err := cmd.Wait()
 		var expected bool
 		if w.write(func(time.Duration) { expected = l.to != forever }); !expected {
-			w.surprised("%v exited by itself: %v", l, err)
+			text, _ := os.ReadFile(log.Name()) // it names a signal that came from outside the test
+			w.surprised("%v exited by itself: %v, and its log ends with:\n%s", l, err, text[max(0, len(text)-600):])
 		}
 	})
 	if p.role == "watch" {
