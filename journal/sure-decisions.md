@@ -27,7 +27,25 @@ These were compared by argument, and only the last was built.
 `withdraw` and `mark` pay this only while the other origin is silent. An origin that is parted makes three or four small calls before each entry of a station.
 
 **What is not covered.** Keepers that were forgotten, or that the deciding origin never heard of, are not counted among the untold. A keeper is assumed to learn of a newcomer within one tick.
-A restarted origin takes the other origin's word, even if that one has just been restored from it.
+
+## The other origin as a witness
+
+At first a restarted origin took the other's word. Three tests showed a revoked station adding files at both origins after one rollback, with the keepers that knew off.
+In two, a new backup filled its empty disk from the snapshot, and then confirmed it. In the third, the backup had been cut off during the revocation.
+
+Now an origin reports that its own disk is unchecked, and its word then counts for nothing. Otherwise it counts like one earlier keeper, so it is enough only while at most two hosts are silent.
+The origin that stands by therefore asks the keepers too. An origin whose partner has come back unchecked or empty goes on asking the keepers before each file, as it does in a split.
+
+One attempt failed. Every restored origin held earlier grants if the other was unchecked. With both rolled back, TestASplitAudienceGoesOnAndMeetsAgain then refused its station for good, though all keepers were up.
+Only an empty disk now takes over the hold, and only from an origin that knew too few keepers to ask.
+A slow run showed one more hole: the empty disk excused keepers that had left before the last checkpoint, though the snapshot had signed that one. It now waits for them while the other origin is unchecked.
+
+Two cases stay as known issues. A program could close both by refusing, so there is no proof for them, only a price:
+
+| After a rollback, the only witnesses | What closing it costs |
+| --- | --- |
+| A backup that was cut off before the first keeper came | A `vouch` after any restart of either origin before it has keepers |
+| Keepers that the origin had forgotten when it revoked | `revoke` never exits with 0 once three keepers have left for good, or a `vouch` whenever everything was off for a day |
 
 ## Secrets
 

@@ -2,6 +2,8 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -9,6 +11,8 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/rpc"
+	"umbra/lab/knownbug"
 )
 
 // addressFilter drops what comes from an address that it has not written to, and lets in every port of the others.
@@ -57,4 +61,17 @@ func TestAStrangerIsIntroducedToAHolderWhoseRouterFiltersByAddress(t *testing.T)
 		items, _ := client.List(t.Context(), stranger, catalogue.Filter{Wanted: []string{frame}})
 		return len(items) == 1 && stranger.Fetcher.Copy(t.Context(), &got, items[0], nil) == nil && bytes.Equal(got.Bytes(), data)
 	})
+}
+
+func TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt(t *testing.T) {
+	s, _ := withFilteredHolder(t)
+	s.origin.stop()
+	stranger, err := archive.Dial(t.Context(), s.link, nil, "127.0.0.2:0")
+	must(t, err)
+	defer stranger.Close()
+	var seen error
+	if _, err := rpc.Held.Call(t.Context(), stranger.Endpoint, rpc.Contact{Addr: s.keepers[2].addr.AddrPort()}, nil); errors.Is(err, rpc.ErrUnreachable) {
+		seen = fmt.Errorf("the file is called archived, and the last of its three holders gives a stranger this: %w", err)
+	}
+	knownbug.Open(t, "While the origin and all other keepers are off, strangers cannot fetch from a keeper whose router filters only by address, though it counts as a host.", seen)
 }

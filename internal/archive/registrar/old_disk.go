@@ -155,10 +155,10 @@ func (r *Registrar) HeardKnownPeers() bool {
 }
 
 // hasNobodyToAsk reports whether a disk that is no copy knew too few keepers to have archived anything, and the others have been read.
-// The other origin, if there is one, first gets the time to answer.
+// The other origin, if there is one, first gets the time to answer, unless it is unchecked too.
 func (r *Registrar) hasNobodyToAsk() bool {
-	_, _, inTouch := r.other()
-	return !r.diskCheck.Copy && !areQuorum(r.unheardSinceDisk()) && !inTouch && r.Now() >= holdingTicks*r.Tick
+	_, report, inTouch := r.other()
+	return !r.diskCheck.Copy && !areQuorum(r.unheardSinceDisk()) && (!inTouch || report.Unchecked) && r.Now() >= holdingTicks*r.Tick
 }
 
 // lacksEarlierKeeper reports whether the disk is a copy, and nothing shows that a keeper from before its start has been heard.

@@ -16,15 +16,17 @@ type parted struct {
 	unanswered atomic.Bool // too few keepers answered when they were last asked
 }
 
-func (r *Registrar) partnerHeardAt() time.Duration {
+// partnerWholeAt returns when the other origin last answered for all its decisions, and whether that was its latest report.
+func (r *Registrar) partnerWholeAt() (at time.Duration, latest bool) {
 	r.partner.mu.Lock()
 	defer r.partner.mu.Unlock()
-	return r.partner.heardAt
+	return r.partner.wholeAt, r.partner.wholeAt == r.partner.heardAt
 }
 
-// isParted reports whether there is another origin that does not answer, unless the operator has vouched since it last did.
+// isParted reports whether there is another origin that does not answer for its decisions, unless the operator has vouched since it last did.
 func (r *Registrar) isParted() bool {
-	return r.checkpointer.isPaired() && !r.partnerAnswers() && time.Duration(r.parted.vouchedAt.Load()) <= r.partnerHeardAt()
+	wholeAt, latest := r.partnerWholeAt()
+	return r.checkpointer.isPaired() && !(latest && r.partnerAnswers()) && time.Duration(r.parted.vouchedAt.Load()) <= wholeAt
 }
 
 // knowsPartnersDecisions reports whether the catalogue has each decision that the other origin has called sure so far.
@@ -33,7 +35,8 @@ func (r *Registrar) knowsPartnersDecisions(ctx context.Context) bool {
 		return true
 	}
 	now, keepers := r.Now(), r.lastHeard()
-	apart := now - max(r.partnerHeardAt(), time.Duration(r.parted.oldDiskAt.Load()))
+	wholeAt, _ := r.partnerWholeAt()
+	apart := now - max(wholeAt, time.Duration(r.parted.oldDiskAt.Load()))
 	enough := func(heard, _ []*placement.Keeper) bool {
 		return heardEnough(placement.Only(heard, func(k *placement.Keeper) bool { return r.Roster.Age(now, k.Key) >= apart }), otherThan(keepers, heard))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
@@ -35,6 +36,8 @@ type partner struct {
 	read    catalogue.RunID // the run whose whole catalogue was last read
 	// earlier says that there has been another origin before the run that reports.
 	earlier bool
+	// wholeAt is when it last reported, and could not have lost a decision of an earlier run.
+	wholeAt time.Duration
 	// telescopes are the names to tell it.
 	telescopes []string
 }
@@ -61,6 +64,9 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 		p.earlier = p.earlier || p.report.Run != 0 || r.checkpointer.isPaired()
 	}
 	p.at, p.heardAt, p.report = from, r.Now(), report
+	if !p.earlier || !report.Recovering && !report.Unchecked {
+		p.wholeAt = p.heardAt
+	}
 	r.backlog.take(report)
 	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
 	r.unconfirmed.take(report)
@@ -78,6 +84,9 @@ func (r *Registrar) partnerAnswers() bool {
 // standing is the part of a report that says how much this origin knows.
 func (r *Registrar) standing() rpc.Report {
 	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load()}
+	pending := r.diskCheck.isPending() && !r.WasBlank
+	held := r.grantsHeld.Load() // read last, since a hold begins before the recovery or the check ends
+	report.Unchecked, report.Unwitnessed = pending || held, pending && len(r.diskCheck.Keepers) < placement.Quorum || held
 	p := &r.partner
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -181,15 +190,24 @@ func (r *Registrar) readPartner(ctx context.Context) {
 		}
 		if !report.Recovering {
 			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
-				r.endDiskCheck()
-				r.releaseEarlierGrants()
-				r.parted.informed.Store(true)
+				r.takePartnersWord(report)
 			}
-			if r.checkpointer.cover(asked, true); report.Sole {
-				r.endRecovery()
+			r.checkpointer.cover(asked, true)
+			if report.Sole && (!report.Unchecked || report.Unwitnessed) { // else its keepers must answer first
+				r.concludeRecovery()
 			}
 		}
 		task.Sleep(ctx, r.Tick-r.Tick/confersPerTick)
+	}
+}
+
+// takePartnersWord lets the other origin confirm this one's disk. It may have been cut off when a station was revoked,
+// so it counts like one earlier keeper. It does not count at all while its own disk is in question.
+func (r *Registrar) takePartnersWord(report rpc.Report) {
+	r.parted.informed.Store(true)
+	if !report.Unchecked && !(r.diskCheck.isPending() && areQuorum(r.unheardSinceDisk())) {
+		r.endDiskCheck()
+		r.releaseEarlierGrants()
 	}
 }
 

@@ -88,7 +88,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
 		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && r.fewAreUnread(read) {
-			r.endRecovery()
+			r.concludeRecovery()
 		}
 	}
 }
@@ -101,6 +101,18 @@ func (r *Registrar) fewAreUnread(read map[identity.Key]bool) bool {
 	return len(placement.Distinct(unread)) < placement.Quorum && !(r.lacksEarlierKeeper() && slices.ContainsFunc(unread, earlier))
 }
 
+// concludeRecovery ends the recovery. An empty disk may have been filled by an origin for which no keeper can answer, and then holds earlier grants too.
+func (r *Registrar) concludeRecovery() {
+	_, report, _ := r.other()
+	var err error
+	if report.Unwitnessed && r.recovering.Load() && !r.diskCheck.Copy {
+		err = r.holdEarlierGrants()
+	}
+	if err == nil {
+		r.endRecovery()
+	}
+}
+
 // endRecovery leaves the mark unless the history is on the disk. Then the next start only reads the keepers again.
 func (r *Registrar) endRecovery() {
 	if r.recovering.Swap(false) && r.stream.spool.fs.Flush() {
@@ -110,8 +122,13 @@ func (r *Registrar) endRecovery() {
 
 // unreadKeepers returns the keepers, not yet read, that may hold a revocation which the origin lacks. Such
 // a revocation is newer than the last checkpoint whose entries are all here, so keepers that had left
-// before that checkpoint cannot have it.
+// before that checkpoint cannot have it. That does not hold for the checkpoints of an origin that may run on a snapshot.
 func (r *Registrar) unreadKeepers(read map[identity.Key]bool) []*placement.Keeper {
 	since := r.checkpointer.sinceEarlierRuns(func(c catalogue.Checkpoint) bool { return c.LostDisk })
-	return placement.Only(r.keepersSince(since), func(k *placement.Keeper) bool { return !read[k.Key] })
+	keepers := r.keepersSince(since)
+	_, report, _ := r.other()
+	if report.Unchecked {
+		keepers = r.lastHeard()
+	}
+	return placement.Only(keepers, func(k *placement.Keeper) bool { return !read[k.Key] })
 }

@@ -78,7 +78,7 @@ func (r *Registrar) catchUp(ctx context.Context) {
 		if r.mayHaveOldDisk() {
 			r.parted.oldDiskAt.Store(int64(r.Now()))
 		}
-		if r.diskCheck.isPending() && r.diskCheckIsDue() && r.caughtUpInTerm() && !r.Mux.Standby.Load() {
+		if r.diskCheck.isPending() && r.diskCheckIsDue() && r.caughtUpInTerm() {
 			r.checkDisk(ctx)
 		}
 	}

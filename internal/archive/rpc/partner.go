@@ -14,6 +14,10 @@ type Report struct {
 	Run catalogue.RunID
 	// LostDisk says that it began on an empty disk or a restored one, and Recovering that it may still lack a revocation.
 	LostDisk, Recovering bool
+	// Unchecked says that its disk may be a snapshot, and nobody has confirmed yet that it lacks no revocation.
+	Unchecked bool
+	// Unwitnessed says that it is Unchecked, and its disk knew too few keepers to ask.
+	Unwitnessed bool
 	// Sole says that it has never known of another origin than the one that it reports to.
 	Sole bool
 	// Read is the other origin's run, once it has read that one's whole catalogue.

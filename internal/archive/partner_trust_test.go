@@ -1,0 +1,126 @@
+package archive_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/station"
+	"umbra/lab/knownbug"
+)
+
+// addThreeKeepers lets stations add again, among keepers that know of no earlier decision.
+func (s *swarm) addThreeKeepers() {
+	for range 3 {
+		s.addKeeper(nil)
+	}
+}
+
+// awaitReadings gives two origins the time to read each other, in both directions and twice.
+func (s *swarm) awaitReadings(backup *host) {
+	s.awaitAdmin(backup)
+	time.Sleep(5 * tick)
+}
+
+// wantRefusedByBoth leaves the backup acting.
+func (s *swarm) wantRefusedByBoth(backup *host, revoked station.Credentials) {
+	s.t.Helper()
+	if s.addOneAs(revoked) == nil {
+		s.t.Error("the revoked station added a file at the first origin")
+	}
+	s.takeOver(backup)
+	revoked.Link = s.link
+	if s.addOneAs(revoked) == nil {
+		s.t.Error("the revoked station added a file at the backup")
+	}
+}
+
+func TestABackupThatWasFilledFromASnapshotIsNoWitnessForIt(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, west := s.authority(), s.authorityFor("west")
+	must(t, s.addOneAs(east))
+	s.revokeAndRollBack(func() {})
+	s.addThreeKeepers()
+	s.awaitTakers(3)
+	time.Sleep(40 * tick) // the snapshot's run signs checkpoints from long after the earlier keepers left
+	backup := s.addBackup()
+	s.awaitReadings(backup)
+	s.wantRefusedByBoth(backup, east)
+
+	s.keepers[0].start()
+	east.Link, west.Link = s.link, s.link
+	s.await("the other station adds once an earlier keeper is back", func() bool { return s.addOneAs(west) == nil })
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file once a keeper was back")
+	}
+}
+
+func TestABackupHoldsTheGrantsOfASnapshotThatKnewNoKeeper(t *testing.T) {
+	s := newSwarm(t, 0)
+	east, west := s.authority(), s.authorityFor("west")
+	s.revokeAndRollBack(s.addThreeKeepers)
+	backup := s.addBackup()
+	s.awaitReadings(backup)
+	s.addThreeKeepers()
+	s.wantRefusedByBoth(backup, east)
+
+	must(t, archive.VouchAtOrigin(t.Context(), s.origin.cfg.Dir))
+	west.Link = s.link
+	s.await("the operator's word at one origin to count at the other", func() bool { return s.addOneAs(west) == nil })
+}
+
+func TestABackupThatMissedARevocationIsNoWitnessForASnapshot(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	backup, cut := s.addFarSide(0)
+	cut.Store(true)
+	s.revokeAndRollBack(func() {})
+	cut.Store(false)
+	s.awaitPair(backup)
+	s.awaitReadings(backup)
+	s.addThreeKeepers()
+	s.wantRefusedByBoth(backup, east)
+}
+
+// revokedStationAdds returns an error if it can.
+func (s *swarm) revokedStationAdds(revoked station.Credentials) error {
+	if s.addOneAs(revoked) == nil {
+		return errors.New("the revoked station added a file")
+	}
+	return nil
+}
+
+func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.T) {
+	s := newSwarm(t, 0)
+	east := s.authority()
+	backup, cut := s.addFarSide(0)
+	cut.Store(true)
+	s.revokeAndRollBack(s.addThreeKeepers)
+	cut.Store(false)
+	s.awaitPair(backup)
+	s.awaitReadings(backup)
+	s.addThreeKeepers()
+	knownbug.Open(t, "A rollback to a snapshot from before the first keeper undoes a revocation, if the backup was cut off all that time and the keepers are off.", s.revokedStationAdds(east))
+}
+
+func TestKeepersThatWereForgottenAreNoWitnessesForASnapshot(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, forgotten := s.authority(), s.keepers
+	must(t, s.addOneAs(east))
+	s.revokeAndRollBack(func() {
+		for _, h := range forgotten {
+			h.stop()
+		}
+		s.origin.stop()
+		s.origin.cfg.ClockOffset = func() time.Duration { return 48 * time.Hour }
+		s.origin.start()
+		s.addThreeKeepers()
+	})
+	for _, h := range forgotten {
+		h.start()
+	}
+	s.awaitTakers(3)
+	knownbug.Open(t, "A rollback to a snapshot undoes a revocation, if the only keepers that are up had been away so long that the origin had forgotten them when it revoked.", s.revokedStationAdds(east))
+}
