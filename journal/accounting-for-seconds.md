@@ -33,6 +33,11 @@ Every crash during a broadcast then counts as an unknown time, even with a sound
 | A state or a warning | It could never clear, and would hide later faults. |
 | `chunks_lost` is `null` in place of 0, beside `losses_unknown` | Chosen. The console says it in words. |
 
+A disk that takes no write for a whole run does not take that note either. The next run then counts it as soon as a viewer or the catalogue shows a number above those on its disk.
+With no such witness, the disk is byte for byte that of an origin which was never started, and no program could tell.
+
+Each of two origins stores both counts, and a report can only raise them. Otherwise a restart while the other is off turned `null` back into 0.
+
 The origin's children could hand such seconds back. That was not built.
 
 ## Telescopes that are cut off together

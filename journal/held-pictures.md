@@ -17,6 +17,22 @@ Only a regular file on standard input is exempt, since the system says that it i
 The cost is that a fast camera's chunks are dated by when they went out, so `export --from` goes by that time. A file without `-re` is called `behind` after 7 s.
 A date alone could then put a picture from off air after a reopening. So a held chunk must have been on air both when it came and when it went out.
 That is exact while the wait fits in 32 MiB. Beyond it, bytes also wait in sockets, for a time that nobody knows.
+So such a chunk must have been on air for all the time since the reading first had to wait. With a camera at three times its stated rate and 4 s off air,
+the export had 306 pictures from off air without this rule, and none with it. The cost is that the rest of that connection is counted as lost: 42 s, against 2.
+
+### A head start
+
+A wrong guess was that only a source which is too fast gets held. A live one that begins with a burst was held by that burst for good, and the console blamed its clock.
+These are the seconds out of 60 in which a viewer said `behind`, in one run each. The last column is from a build that caught up on any hold of over 1 s.
+
+| Source | When a hold had no age | With its age | And with catching up |
+| --- | --- | --- | --- |
+| `ffmpeg -re` by RTMP or SRT, or a line with stalls of up to 4 s | 0 | 0 | Not run |
+| A head start of 5 s | 0 | 0, with a critical warning | 0 |
+| A head start of 10 s | 0, which was false | 52 | 4 |
+| Exposures of 12 s, of which the first two come together | 17 | 52 | 27 |
+
+Catching up costs viewers a gap, which was 2 s for a head start of 5 s. So a hold of up to 4 s is left as it is.
 
 A way to declare an RTMP or SRT source a recording was not built, since `-re` does that already.
 A gateway's playlist has no doubt in it, and needs none: a page that plays from a gateway never says `live`.
@@ -40,8 +56,9 @@ These are seconds from live after a stall of 5.8 s, in one run each with real pl
 | 5 s | 6.1 | 5.5 | 6.0 | 9.0 |
 | 3 s, which leaves no slack if the stall falls worst | 5.9 | 5.3 | 3.8 | 6.7 |
 
-Three cases needed care.
+Four cases needed care.
 
+- A player goes on only from a keyframe. With one every 10 s, a stall of 4 s cost up to 11 chunks. Chunks are now left out just before a keyframe is due, and it costs at most 4.
 - ffmpeg's `fps` filter sends a whole exposure at once, which a player rightly has in hand. So the delay must outlast two chunks that come at the stream's own pace.
 - A slow camera's first two pictures come together. The first version left out one of five exposures of 20 s, which an outside test found. A player may now also hold the length of the chunk itself.
 - The page jumps to live by itself, and would starve while chunks are left out. It has a list of its own.

@@ -18,6 +18,9 @@ A phone that moved into a network without UDP dialled TCP only 10 s after its la
 Only a slice's last datagram is short, so such a line makes a hole in every slice. An outage makes one hole, and random loss lets full datagrams through.
 In the model of `internal/net/mtu`, a small MTU is found within 3 s. Loss of 70%, a queue that drops full datagrams for 3 s in every 5, and an outage under a dark sky are never blamed.
 
+The first rule waited for 48 holes on one lane, which assumed that the parent goes on at full pace. A real one slowed down, and in three tries the viewer saw 13, 9 and 8 holes before it gave up or the trial ended.
+It never played. Now 8 holes are enough if 100 datagrams are missing in them, and the count goes on across lanes. On the same line the program played after 1.8 s, and after 2.6 s with a stream of 0.4 Mbps.
+
 The viewer then acts as if UDP were blocked, so no new way of changing carriers was needed.
 
 A wrong guess: that this alone would give a picture within seconds. In the first trials it took 31 to 39 s. The origin took the two children's losses for a fault of its own line,
