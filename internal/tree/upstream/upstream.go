@@ -250,6 +250,9 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 	if !ok {
 		return
 	}
+	if l.feed != nil && l.askedAt != 0 { // the answer and the stream may be on their way
+		u.parent.others.heard(now, l.Peer.ID)
+	}
 	for _, s := range u.searches() {
 		s.forget(l)
 	}
