@@ -251,14 +251,14 @@ func TestADoubleClickDoesNotEndTheBroadcast(t *testing.T) {
 		at := eval[[]float64](p, `(e => (e.scrollIntoView(), (r => [r.x + r.width / 2, r.y + r.height / 2])(e.getBoundingClientRect())))(document.querySelector(%q))`, selector)
 		run(p, chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(count)))
 	}
-	asking := func() bool { return eval[bool](p, `document.querySelector("dialog").open`) }
+	asking := func() bool { return eval[bool](p, `document.querySelector("#end-dialog").open`) }
 	click("#end-button", 1)
 	eventually(t, "the question", asking)
-	click("dialog [value=yes]", 2)
+	click("#end-dialog [value=yes]", 2)
 	if !asking() {
 		t.Fatal("the second click of a double click answered the question")
 	}
-	click("dialog [value=yes]", 1)
+	click("#end-dialog [value=yes]", 1)
 	p.waitText("state", "Ended")
 }
 
