@@ -164,10 +164,15 @@ func (b *bid) addsRoom(holder *child) bool {
 }
 
 // climbsPast reports whether an asker that has a place is better for the tree than a child.
-// A displaced peer leaves no slot for the child, so in a full tree it must have one of its own.
 func (b *bid) climbsPast(holder *child) bool {
-	return (b.Intent == wire.Climb || b.Intent == wire.Displaced && (b.node.Position.Full == 0 || b.Self.Room > 0)) && !b.Newcomer && !b.deprived().Has(nat.ClassOf(&holder.link.Peer.Contact)) &&
+	return (b.Intent == wire.Climb || b.Intent == wire.Displaced) && !b.Newcomer && b.hasPlaceFor(holder) && !b.deprived().Has(nat.ClassOf(&holder.link.Peer.Contact)) &&
 		b.mayDisplace(b.now) && !b.catchingUp(b.now) && promotion.Outranks(&b.Rank, &holder.rank, b.node.Tuning.Probation)
+}
+
+// hasPlaceFor reports whether a child that gave way would have somewhere to go. In a full tree that is a slot of the asker's,
+// or the one that a climber leaves, unless that slot is the child's own.
+func (b *bid) hasPlaceFor(holder *child) bool {
+	return b.node.Position.Full == 0 || b.Self.Room > 0 || b.Intent == wire.Climb && b.Parent.ID != holder.id()
 }
 
 // deprived returns the short and scarce classes that can reach this node, and not the slot that a climber would leave.
