@@ -103,12 +103,18 @@ func (l *Lease) Overdue(now unit.Instant) bool {
 
 // WaitsInVain reports whether the place that the child came for has not come free in time.
 // A joiner needs time to get the stream before its predecessor can be invited, and then that one's time begins.
+// Its trial ends early if the predecessor could no longer have two rounds to move.
 func (l *Lease) WaitsInVain(now unit.Instant) bool {
-	p := l.predecessor
-	if l.state == OnTrial {
-		return p == nil || p.state == Invited && p.Left(now) <= 0 || now.Sub(l.since) > tuning.SettleTime+l.MoveTime
+	p, lasted := l.predecessor, now.Sub(l.since)
+	switch {
+	case l.state != OnTrial:
+		return p != nil && !p.MustGo() && p.Left(now) <= 0
+	case p == nil:
+		return true
+	case p.state == Promised:
+		return lasted > tuning.SettleTime+tuning.MoveTime-2*tuning.SlowRound
 	}
-	return p != nil && !p.MustGo() && p.Left(now) <= 0
+	return p.state == Invited && p.Left(now) <= 0 || lasted > tuning.SettleTime+l.MoveTime
 }
 
 // Rerank takes a child's new figures. A place that was won by bringing room is owed back for as long as that room has failed.

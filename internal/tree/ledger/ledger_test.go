@@ -84,6 +84,9 @@ func TestAJoinerPlaysOnlyOnceItsPredecessorHasMoved(t *testing.T) {
 	b, a, _ := uplink(2 * unit.Mbps)
 	holder := a.grant(start, viewer(1, 0))
 	joiner := adopt(start, holder, Rank{Claim: Joining, Size: 1, Slots: 8})
+	if joiner.WaitsInVain(start.Add(4*time.Second)) || !joiner.WaitsInVain(start.Add(5500*time.Millisecond)) {
+		t.Error("the joiner does not have 5 s to get the stream")
+	}
 	holder.Invite(start)
 	b.Settle(start)
 	expect(t, b.leases, Invited, OnTrial)
