@@ -80,14 +80,23 @@ func readEdits(path string) (edits []edit, err error) {
 	return edits, nil
 }
 
-// try returns nil if the transcript's output changes under the edit.
-func (e edit) try() error {
+// apply returns the file's text with the edit made.
+func (e edit) apply() ([]byte, error) {
 	source, err := os.ReadFile(e.file)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if count := strings.Count(string(source), e.old); count != 1 {
-		return fmt.Errorf("%s has the old text %d times", e.file, count)
+		return nil, fmt.Errorf("%s has the old text %d times", e.file, count)
+	}
+	return []byte(strings.Replace(string(source), e.old, e.new, 1)), nil
+}
+
+// try returns nil if the transcript's output changes under the edit.
+func (e edit) try() error {
+	text, err := e.apply()
+	if err != nil {
+		return err
 	}
 	dir, err := os.MkdirTemp("", "switchoff")
 	if err != nil {
@@ -96,7 +105,7 @@ func (e edit) try() error {
 	defer os.RemoveAll(dir)
 	edited, overlay := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
 	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{e.file: edited}})
-	if err := errors.Join(os.WriteFile(edited, []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+	if err := errors.Join(os.WriteFile(edited, text, 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return err
 	}
 	out, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-timeout=1m", "-run", "Rules/^"+e.transcript+"$", folder).CombinedOutput()
