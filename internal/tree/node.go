@@ -123,7 +123,7 @@ func (r *relay) Worked(busy, span time.Duration) {
 	n := &r.node
 	slot := tuning.Feed(n.Rate, n.Tuning.SafeCost).Times(1 / (1 - n.Limits.Reserve))
 	beside, _ := n.Account.Beside()
-	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot*unit.Rate(r.down.Children.Len()) + beside, Least: slot * anyComputerFeeds})
+	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot*unit.Rate(r.down.Children.Len()) + beside, Least: slot * anyComputerFeeds, Late: r.down.Late})
 }
 
 // Charge implements Node.

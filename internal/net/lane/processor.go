@@ -10,7 +10,7 @@ import (
 const (
 	// A peer takes more children until it would be busy for fullAt of its time. The rest is for their reports, for joiners and for catching up.
 	fullAt = 0.5
-	// It lets children go only when it is busy for more than overloadedAt.
+	// It lets children go only when it is busy for more than overloadedAt, and it or they are falling behind.
 	overloadedAt = 0.8
 	// Below tellingAt, the peer's fixed costs hide what a child costs.
 	tellingAt = 0.2
@@ -26,6 +26,8 @@ type Work struct {
 	Booked unit.Rate
 	// Least is an upload that any computer can send. A peer that is busy with less has other work, which losing children would not lighten.
 	Least unit.Rate
+	// Late says that the peer itself trails the origin.
+	Late bool
 }
 
 // processor estimates how much upload a peer has the time to send.
@@ -54,7 +56,10 @@ func (u *Uplink) Worked(w Work) {
 	}
 	// Between the two levels the peer keeps the children that it has, and takes no more.
 	flatOut, kept := unit.Rate(fed/p.busy), p.capped(w.Booked)
-	p.most = max(min(kept, flatOut.Times(overloadedAt)), flatOut.Times(fullAt), w.Least)
+	if u.Starved || w.Late {
+		kept = min(kept, flatOut.Times(overloadedAt))
+	}
+	p.most = max(kept, flatOut.Times(fullAt), w.Least)
 }
 
 func (p *processor) capped(r unit.Rate) unit.Rate {

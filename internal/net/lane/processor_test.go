@@ -18,7 +18,7 @@ func (s *server) work(own, each float64) {
 	const slot, span, joinersInSpan = 2 * unit.Mbps, 250 * ms, 50
 	for i := range 30 * time.Second / span {
 		busy := min(1, (own+each*float64(s.children))*(0.85+0.1*float64(i%4)))
-		s.Worked(Work{Busy: time.Duration(busy * float64(span)), Span: span, Booked: slot * unit.Rate(s.children), Least: 64 * slot})
+		s.Worked(Work{Busy: time.Duration(busy * float64(span)), Span: span, Booked: slot * unit.Rate(s.children), Least: 64 * slot, Late: busy == 1})
 		slots := int(s.Capacity() / slot)
 		s.sentAway += max(0, s.children-slots)
 		s.children = min(s.children+joinersInSpan, slots)
@@ -45,6 +45,19 @@ func TestTheProcessorBoundsTheCapacity(t *testing.T) {
 		if s.children < step.least || s.children > step.most || s.sentAway > 0 != step.sendsAway {
 			t.Errorf("with %s, it feeds %d and has sent %d away", step.name, s.children, s.sentAway)
 		}
+	}
+}
+
+// A virtual machine that gets its time in slices is nearly always behind with its reading, though it may have time to spare.
+func TestABusyPeerKeepsChildrenThatKeepUp(t *testing.T) {
+	const booked, span = 1000 * unit.Mbps, 250 * ms
+	var u Uplink
+	u.Declare(10 * booked)
+	for range time.Minute / span {
+		u.Worked(Work{Busy: span, Span: span, Booked: booked})
+	}
+	if u.Capacity() != booked {
+		t.Errorf("its children take %v, and it plans with %v", booked, u.Capacity())
 	}
 }
 

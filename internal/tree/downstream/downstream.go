@@ -47,6 +47,8 @@ type Source interface {
 type Downstream struct {
 	Children Children
 	Subtree  Subtree
+	// Late says that the node trailed the origin in the last round.
+	Late bool
 
 	node     *local.Node
 	source   Source
@@ -192,6 +194,7 @@ func (d *Downstream) Round(now unit.Instant) {
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
 	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
 	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
+	d.Late = d.source.Late(now)
 	n.Uplink.Heal(now)
 	if !n.Position.IsRoot() {
 		d.Children.noteUpload(now)
