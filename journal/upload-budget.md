@@ -62,6 +62,17 @@ Small turns merge as a peer gets busier, so their sum overstates the load. The f
 Between 50% and 80% the peer keeps its children and takes no more, so noise costs nobody a place. Bytes sent were rejected as the measure of work, because a pause at the source would then look like a very slow processor.
 They are used only while the children are falling behind.
 
+A relay with 250 programs as children needs 13% of a core. It was frozen and woken in turns, with no other room for its children. Each figure is one run on a busy machine.
+
+| Frozen for | Chunks lost with no limit | With a limit that cuts whenever it is busy | **With one that cuts only while it or its children are late** |
+| --- | --- | --- | --- |
+| 120 ms of every 150, for 20 s | 0 | 0 lost, none sent away | 0 lost, 32 sent away |
+| 200 ms of every 250, for 15 s | 0 | 6 lost, 33 sent away | 0 lost, 38 sent away |
+| 75 ms of every 81, for 30 s | 4,987 | 4,503 lost, 81 sent away | 3,754 lost, 68 sent away |
+
+These runs do not tell the two limits apart, because the machine's other work decided how late the relay became. The second was chosen because it cannot cut a relay that keeps up: in the first row, the first cut 565 Mbps to 474 while nobody was late.
+Neither helps much in the last row: a child that finds no other parent still gets what the line leaves, and so takes as much time as before. Pacing at the processor's limit would end that, but it would cost those sent away in the first two rows their stream.
+
 ## Overload that fed itself
 
 The fault `starve` gives processes half the processor time that they need. Four things then made more work:

@@ -1,10 +1,12 @@
 package lane
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/lab/knownbug"
 )
 
 // server is a relay on a fast line, with an endless queue.
@@ -72,4 +74,20 @@ func TestAnOverloadedPeerPlansWithLessThanItSends(t *testing.T) {
 	if u.Capacity() >= sent || u.Capacity() < sent*3/4 {
 		t.Errorf("it sends %v, and plans with %v", sent, u.Capacity())
 	}
+}
+
+// Children that have been sent away get what the pacer leaves, for as long as they find no other parent.
+func TestAnOverloadedPeerSendsNoMoreThanItHasTimeFor(t *testing.T) {
+	const booked, span = 1000 * unit.Mbps, 250 * ms
+	var u Uplink
+	u.Declare(10 * booked)
+	for range 10 * time.Second / span {
+		u.Worked(Work{Busy: span, Span: span, Booked: booked, Late: true})
+	}
+	u.Charge(start, booked.Bytes(time.Second))
+	var seen error
+	if took := u.ReadyAt(start).Sub(start); took < time.Second {
+		seen = fmt.Errorf("it plans with %v, and lets a second of %v go out in %v", u.Capacity(), booked, took)
+	}
+	knownbug.Open(t, "If a relay loses much of its processor time and its viewers find no other room, all of them lose seconds.", seen)
 }
