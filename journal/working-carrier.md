@@ -18,8 +18,9 @@ A phone that moved into a network without UDP dialled TCP only 10 s after its la
 Only a slice's last datagram is short, so such a line makes a hole in every slice. An outage makes one hole, and random loss lets full datagrams through.
 In the model of `internal/net/mtu`, a small MTU is found within 3 s. Loss of 70%, a queue that drops full datagrams for 3 s in every 5, and an outage under a dark sky are never blamed.
 
-The first rule waited for 48 holes on one lane, which assumed that the parent goes on at full pace. A real one slowed down, and in three tries the viewer saw 13, 9 and 8 holes before it gave up or the trial ended.
-It never played. Now 8 holes are enough if 100 datagrams are missing in them, and the count goes on across lanes. On the same line the program played after 1.8 s, and after 2.6 s with a stream of 0.4 Mbps.
+At first the viewer often never found out. A slice's end whose start is missing was rejected before the watch saw it, so it saw about a dozen holes on each lane, or none.
+A wrong guess was that the parent had slowed down. Accepting 8 holes with 100 datagrams missing, across lanes, cured one line, and the lab's test still failed 7 times in 13.
+The watch now sees each datagram as soon as the keys have opened it. The shorter rule stays, since it spares a joiner a rest.
 
 The viewer then acts as if UDP were blocked, so no new way of changing carriers was needed.
 

@@ -40,8 +40,7 @@ func TestOnlyALineThatDropsEveryFullDatagramIsBlamed(t *testing.T) {
 	}
 }
 
-// The numbers are those that a real parent's datagrams had on such a line, until the viewer gave up.
-func TestALineIsBlamedThoughTheParentSlowsDown(t *testing.T) {
+func TestALineIsBlamedAfterAFewLargeHoles(t *testing.T) {
 	arrived := []uint32{1, 11, 24, 36, 57, 87, 122, 166, 219, 236, 294}
 	for name, c := range map[string]struct{ idle, lanes, perLane int }{
 		"on joining":                  {0, 1, len(arrived)},

@@ -11,7 +11,7 @@ import (
 const (
 	// holesJudged is how many separate losses are judged together. A stream of 2 Mbps has that many slices in 2 s.
 	holesJudged = 48
-	// leastHoles are enough if they add up to manyMissing datagrams. A parent that hears of such loss slows down, and sends few more slices.
+	// leastHoles are enough if they add up to manyMissing datagrams. A joiner then knows before it gives its place up.
 	leastHoles, manyMissing = 8, 100
 	// wholeRun short datagrams with none missing between them show that no full ones are being sent.
 	wholeRun = 16
@@ -43,7 +43,7 @@ func (s series) mostlyHoles() bool {
 func (w *Watch) Take(now time.Time, p *wire.Packet, size int) (tooSmall bool) {
 	switch {
 	case size >= wire.MaxDatagram:
-		w.fullAt, w.series = now, series{}
+		*w = Watch{fullAt: now}
 	case p.Local != w.lane && p.Msg == nil:
 		w.lane, w.next = p.Local, p.Num+1
 	case p.Local == w.lane && p.Num < w.next: // it was only late

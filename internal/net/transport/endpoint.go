@@ -88,7 +88,7 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 	p := &e.received
 	var ok bool
 	if len(d.Data) > 0 && wire.IsSealed(d.Data[0]) {
-		ok = e.openSealed(d, p)
+		ok = e.openSealed(now, d, p)
 	} else {
 		ok = p.Decode(d.Data) == nil && e.openPlain(now, d, p)
 	}
@@ -98,11 +98,6 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 	}
 	e.Counters.Received++
 	p.Addr = d.Remote
-	if p.Sealed() && e.mtu.Take(now, p, len(d.Data)) {
-		if carrier, ok := e.out.(Detourer); ok {
-			carrier.AvoidUDP()
-		}
-	}
 	if begins(p.Msg) {
 		e.askers.note(d.Path)
 	}
@@ -120,7 +115,7 @@ func begins(m wire.Message) bool {
 	return false
 }
 
-func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
+func (e *Endpoint) openSealed(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
 	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.WideDatagram {
 		return false
 	}
@@ -130,14 +125,29 @@ func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
 		return false
 	}
 	number, ok := s.open(d.Data, low)
-	if !ok || p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil || !s.history.Complete(p) {
+	if !ok || p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil {
 		return false
 	}
-	s.path, p.Num = d.Path, number
+	p.Num = number
+	e.watchMTU(now, p, len(d.Data)) // first, since a slice's end cannot be completed if its start did not fit the line
+	if !s.history.Complete(p) {
+		return false
+	}
+	s.path = d.Path
 	if p.Msg == nil && p.Data.Whole() {
 		p.Data.Bytes = bytes.Clone(p.Data.Bytes) // the node keeps it
 	}
 	return true
+}
+
+func (e *Endpoint) watchMTU(now time.Time, p *wire.Packet, size int) {
+	if !e.mtu.Take(now, p, size) {
+		return
+	}
+	carrier, ok := e.out.(Detourer)
+	if ok {
+		carrier.AvoidUDP()
+	}
 }
 
 func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
