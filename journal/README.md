@@ -58,6 +58,7 @@ describes the product as it is today.
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
 - [Credit: leaves lend their time](credit.md)
+- [One ledger for a peer's upload](ledger.md)
 - [One relay for each line](line-leases.md)
 - [How many children a relay takes](fill-level.md)
 - [The least upload that carries a crowd](thin-crowds.md)

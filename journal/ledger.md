@@ -1,0 +1,105 @@
+# One ledger for a peer's upload
+
+**Problem.** A child's state was five flags and three times, set from four files, and the function that found room had thirteen exits.
+Three [rules of the slots](slot-invariants.md) were broken so often that they failed no run. On seeds 1 to 600 of `random --lines`,
+88 schedules had `sent-away`, 6 had `relay-overbooked` and 1 had `wrong-child-gives-way`.
+
+**Design.** Each child holds one lease, with a cost, one of six states and a rank. `Ledger.Settle` is the only code that evicts.
+The new state is *pressed*: the child searches everywhere for 3 s while it is still fed. Before, a child was either offered a few places or cut off.
+A ledger is one budget, and each tree node has an account in it with its own cost. No two nodes share one in the product yet, and only unit tests do that.
+
+All figures are simulated. A difference of a few schedules with `lost-to-joiner` is chance.
+
+## What each change gained
+
+Each row adds to the one above, on seeds 1 to 600 of `random --lines`. From the second row on, `sent-away` is judged by the new check, which is described below.
+
+| Change | `sent-away` | Overbooked, wrong child | `lost-to-joiner` | Lost after admission | Room used |
+| --- | --- | --- | --- | --- | --- |
+| 2801a211 | 88 | 6, 1 | 3 | 3,488 | 0.820 |
+| Leases. A child is pressed before it is evicted, and one that is only invited still counts against the budget. | 10 | 0, 0 | 3 | 3,534 | 0.820 |
+| A newcomer keeps a slot for the very child that it displaces. A climber whose exchange fails goes back. | 1 | 0, 0 | 2 | 3,728 | 0.815 |
+
+Five of those ten were faults in the new check, which were mended together with the third row. Traces of the rest found its cause.
+A newcomer held a slot for 2 s, for any displaced peer, and only if it had a slot at the usual size. So it often gave away the place that it had promised.
+
+| Fresh seeds 700,001 to 701,000 | The three rules | `lost-to-joiner` | Lost after admission | Played | Wrongly queued | Room used |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2801a211 | Not counted | 1 | 5,620 | 1,635,986 | 5,531 | 0.823 |
+| dc9428e4 | 1 `sent-away` | 3 | 5,939 | 1,628,722 | 5,885 | 0.821 |
+
+In that one, a peer with no free slot climbed past its own parent, which then had nowhere to go. A full tree now refuses that.
+With that, seeds 710,001 to 712,500 had no `sent-away` and no `wrong-child-gives-way`, and used 0.818 of the room. Seven had `lost-to-joiner`.
+One had `relay-overbooked`, at the origin. It was not traced, and that seed no longer shows it.
+On the first 600 of them, a3342c16 had `lost-to-joiner` in 4 and lost 3,799 chunks after admission. 2801a211 had it in 1, and lost 3,215.
+
+So the three rules broke in 2 of 3,500 schedules, at a cost of 0.4% of the chunks played. **But on the 1,600 fresh seeds that both versions played, viewers lost a tenth more chunks,
+and `lost-to-joiner` rose from 2 schedules to 7.** A likely cause is that feeding a pressed child spends its siblings' time where no place exists. That was not tested.
+
+## The check for `sent-away`
+
+It used to pass any eviction that named some place, and any eviction of a child on credit. It now passes neither.
+It has one new exception, because somebody must lose when a full tree loses a relay: the relay has too many children because it took in orphans,
+the child has searched for 3 s, and the relay counts a shortage. It is thus stricter in two ways and looser in one.
+The alternative was to refuse every orphan for which no place is known, which gives up a branch to save a leaf. That was not built.
+
+## Joiners and late viewers
+
+These are 19 schedules that had lost chunks, with 12 seeds each. Each row adds to the one above.
+
+| Rule | `lost-to-joiner` | Room used | Kept |
+| --- | --- | --- | --- |
+| 2801a211 | 12 | 0.811 | |
+| The ledger, on whose failures most of the 19 were chosen | 16 | 0.804 | |
+| A viewer that is late, or has a narrow line, does not move just to free a scarce slot | 8 | 0.792 | For late viewers only |
+| A joiner with one slot takes no place beside a late child, and a child on a slowed path is never asked to move | 7 | 0.790 | The first half |
+| Beside a late child, no joiner is taken even if it has slots | 7 | 0.790 | No |
+
+On seeds 1 to 400 and those 19, no exchange beside a child that is 1.4 s behind, together with more demand for permits, gave 3 schedules against 2.
+A reserve of 15% in place of 20% then raised the room used from 0.820 to 0.837, and those schedules to 6. None of these was kept.
+Ending a trial as soon as a sibling falls late was not tried.
+
+The traces that remain are of two kinds. In one, relays have left a full tree, a viewer is evicted in a real shortage, and a joiner that *brought* room came within 15 s.
+In the other, a viewer on a narrow or distant line loses seconds at each move, under parents that have upload to spare. No order among leases cures either.
+
+Two plain schedules with a throttled origin recovered late in 6 of 32 runs, against 3 at 2801a211. Counting an invited branch's backlog made that 2,
+no trial in a late branch's place made it 4, and both together 4. Both were kept, because together they lost least: 6,870 chunks, against 7,538 without them and 7,429 at 2801a211.
+The mean time to recover is still 5.2 s there, where it was 3.7 s. On 238 other plain schedules it was 0.78 s against 0.75 s before those two rules.
+
+## Places that are owed
+
+A child that was taken beyond the free slots ranks lowest while its room has failed. That covers a joiner that stops relaying, and a liar that fails its audit.
+`few-liars` still loses a few chunks on some seeds. In the one trace, orphans went from one liar's false *free* slots to the next.
+A climber that is told to go back, and stays, is ranked by the size that it claims. So it can still have a smaller sibling evicted.
+Ranking it as owing its place would cure that, but would cost an honest climber's whole branch the stream. That was not tried.
+
+A late return to the origin needs a ticket that the origin signed. A ticket from any parent was rejected on paper, because an attacker can be its own parent.
+So a viewer that was deeper in the tree, and comes back after the 8 s for which slots are kept, takes nobody's place.
+
+## Squatters
+
+`squatters` lost 0.7%. The first guess was that squatters fill the room which later joiners need.
+
+| Change, on seed 1 | Lost | Join p99 |
+| --- | --- | --- |
+| Room is kept for as many addresses as have lately been new, and the class stays short meanwhile | 0.49% | 23.3 s |
+| Twice that room, and crowded addresses get only a third of the origin's burst of answers | 0 | 3.0 s |
+
+The loss was all in the 30 s after the squatters came, while the origin's answers were at their limit. No one of the 1,000 addresses asked enough to count as greedy.
+Seeds 2 and 3 lose nothing either. A squatter and a school look the same, so once others have waited 10 s in a full tree, crowded addresses get up to half of the turns.
+A fixed handicap in the queue was rejected on paper: it would pass this scenario only because the run is short.
+
+## Size
+
+Lines, struct fields and constants, without tests.
+
+| Package | 2801a211 | With this change alone |
+| --- | --- | --- |
+| `downstream` | 2,400, 134, 2 | 2,393, 128, 2 |
+| `admission` | 1,034, 87, 9 | 1,059, 86, 9 |
+| `tuning` | 705, 12, 271 | 699, 12, 267 |
+| `ledger` | | 543, 33, 18 |
+
+The hope was that rules would go. Some did: the separate path for an unsure yield, the search for a lighter child, the count of returned viewers, two slots kept for a late child and the second queue.
+But tickets, promises and owed places were added. **With `ledger` counted, the code has grown by 555 lines,** and `admission` has grown too.
+The function that judges a request is as long as before, because who *may* have room is still policy. Only who *loses* it has become one rule.
