@@ -14,9 +14,8 @@ The slicer knew only the ends that it had carried out itself, and the archive ha
 | Signing | The slicer gets all stretches whenever the decisions change, and judges again what it has not released. | A frozen origin's backlog, from a time off air that is over when it wakes |
 | Signing | A run outranks another only once their decisions agree. | The last 6.5 s were signed again on the first beacon, which has no decisions. Seven of eight timings of the test leaked. |
 | Depositing | A chunk waits up to 2 s for the other origin's word, once keepers answer again. | A race between the first deposit and the first beacon |
-| Depositing | A chunk is unseen if it ended after a viewer was last heard. | The flag is set when a chunk begins, and allows 1.5 s of silence, so an outage's first chunks counted as seen. |
 | Depositing | A start repeats the known stretches for the chunks on the disk. | A chunk is saved just before its release. If word of the end came in between, it stayed on the disk, and the next start archived it. |
-| Sending | An origin that hears of an end late, with nobody watching, forgets its slices up to the reopening. | Viewers who had been cut off too fetched them when they came back. |
+| Sending | An origin that hears of an end late forgets its slices up to the reopening, and so does each relay that gets its bulletin. | Viewers who had been cut off too fetched them when they came back. |
 | Playing | A viewer plays nothing that another run made while the stream said "ended". | An origin that wakes, takes over on old news and is then heard hands out its backlog about 0.2 s before it learns of the end. |
 
 ## Wrong guesses
@@ -31,9 +30,30 @@ All of this stops a chunk before its entry is signed. With three keepers and the
 The ends are in the log, so readers now apply the same rule to unseen chunks. In the same outage, the export then ended with the second in which the show was ended.
 The origin could have withdrawn those entries instead, but only if it survives to hear of the end.
 
-## What is kept on purpose
+## The origin that hears late names its chunks
 
-An origin on the far side of a split cannot know of an end, and its viewers go on watching. What they were shown stays in the archive, apart from the last second before word came.
-Dropping everything that touches a stretch would be simpler, but an end pressed by mistake at a backup that is cut off would then delete a show that the whole audience had seen.
-An entry that keepers already hold stays on their disks too. The checker excuses these two cases, and an end or a reopening that was lost with a disk before the origins met.
-In two of 100 schedules with an end, such a loss left viewers saying "ended", once for good. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.
+The rules above guessed whether a chunk had had an audience, and kept it if so. Fresh seeds of `random --backup` showed that the guess cannot be made: a child that is heard may play nothing, and after a restart nothing says who watched.
+But the origin that hears late knows exactly what it has signed. It now records that as a decision: the stretch, its own clock's dates for it, and its last chunk.
+Its spool, the archive's readers and the bulletins all use that one record, whoever watched. The last chunk bounds it, so it cannot hide a chunk that a slicer has judged knowingly.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 564 | The stretch was dated on a clock an hour ahead of the chunks'. | An end names its clock, and each origin converts it by the beacons. Shifting by the latest beacon alone is wrong if its sender has already taken the other clock. |
+| 564, after that | The deposit had begun before word came, and its next try signed the entry. | Each try asks again. |
+| 2178 | An origin that had never signed left the end's clock without telling of it. | It tells of that clock too. |
+| 1119, 1608, 2091, 2106 | A chunk that nobody played counted as watched. | The record replaces the guess. |
+| 1734 | A later decision at the origin that had not heard replaced the end, and the stretch was forgotten. Pressing "end" at both origins does that too. | The origin that had the end keeps its stretch. |
+| 429, 1083, 1476 | A viewer without a place said "ended" for too long. One unanswered question cost it another pause of about 10 s, and an answer with offers has no bulletin. | It repeats the question for 2 s, and asks for the signed time after such an answer. |
+
+Naming the chunks in bulletins was expected to protect returning viewers by itself. It did not: on a connection that had survived, they played the backlog 70 ms after the line came back, and before any bulletin.
+It works together with forgetting the slices. The record takes the place of two keepers in a bulletin, because the largest reply had 2 bytes to spare.
+
+The price is that an end pressed by mistake at a backup that is cut off takes those minutes out of the replay, though the audience saw them. What keepers took can still be fetched by name. What still waited for keepers is deleted.
+
+## What no program can know
+
+An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
+So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (seeds 1734 and 2163). Only the readers can leave it out.
+In the same way, a reopening at an origin that dies before it has told anybody leaves the show ended (seeds 1494, 1602 and 2241). The checker still reports both cases.
+
+The checker excuses an end or a reopening that was lost with its origin's disk before the origins met. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.

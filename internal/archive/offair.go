@@ -6,8 +6,8 @@ import (
 )
 
 // OffAir is that of registrar.Feed. It never blocks.
-func (o *Origin) OffAir(off offair.Stretch, watchedUntil unit.Instant) {
-	o.feed.OffAir(off, watchedUntil)
+func (o *Origin) OffAir(off offair.Missed) {
+	o.feed.OffAir(off)
 }
 
 // AwaitDecisions sets registrar.Feed.DecisionsKnownUntil. Call it before Run.

@@ -29,20 +29,20 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	sign(4, chunk.Unseen)
 	sign(5, chunk.Unseen)
 	s.await("they wait", waiting(5))
-	origin.OffAir(offair.Stretch{From: second(2), To: second(4)}, second(3))
-	origin.OffAir(offair.Stretch{From: second(6) - 1, To: unit.Never}, 0) // within the last picture of chunk 5
-	sign(6, chunk.Unseen)                                                 // after another reopening
+	origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: second(2), To: second(4), Clock: 7}, Last: 5})
+	origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: second(6) - 1, To: unit.Never}}) // within the last picture of chunk 5
+	sign(6, chunk.Unseen)                                                                      // after another reopening
 	for _, h := range s.keepers {
 		h.start()
 	}
-	s.await("four are archived, and none waits", func() bool { return origin.Status().Origin.ChunksArchived >= 4 && waiting(0)() })
-	if got := origin.Status().Origin; got.ChunksArchived != 4 || got.ChunksLost != 0 {
+	s.await("three are archived, and none waits", func() bool { return origin.Status().Origin.ChunksArchived >= 3 && waiting(0)() })
+	if got := origin.Status().Origin; got.ChunksArchived != 3 || got.ChunksLost != 0 {
 		t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
 	}
-	for _, seq := range []uint64{1, 2, 4, 6} {
+	for _, seq := range []uint64{1, 4, 6} {
 		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq))
 	}
-	for _, seq := range []uint64{3, 5} {
+	for _, seq := range []uint64{2, 3, 5} {
 		if _, archived := s.event(catalogue.Stream + "/" + catalogue.ChunkName(7, seq)); archived {
 			t.Errorf("chunk %d was off air, and is archived", seq)
 		}
@@ -64,7 +64,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 			}
 			s.await("they wait", waiting(2))
 			if word == "before the restart" {
-				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never}, 0)
+				s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18 - 1, To: unit.Never}})
 				s.await("one is dropped", waiting(1))
 			}
 			s.origin.stop()
@@ -73,7 +73,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 				s.await("they wait again", waiting(2))
 			}
 			if word != "before the restart" {
-				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never}, 0)
+				s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18 - 1, To: unit.Never}})
 			}
 			for _, h := range s.keepers {
 				h.start()
@@ -93,7 +93,7 @@ func TestAChunkThatNobodySawWaitsForWordOfAnEnd(t *testing.T) {
 	var told sync.Once
 	origin.AwaitDecisions(func() (until unit.Instant) {
 		until = unit.Never
-		told.Do(func() { origin.OffAir(offair.Stretch{From: 1e18, To: 1e18 + 1e9}, 0); until = 0 })
+		told.Do(func() { origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: 1e18 + 1e9}}); until = 0 })
 		return until
 	})
 	for i, at := range []unit.Instant{1e18, 1e18 + 1e9} {
@@ -103,5 +103,29 @@ func TestAChunkThatNobodySawWaitsForWordOfAnEnd(t *testing.T) {
 	s.await("none waits", func() bool { return origin.Status().Origin.ChunksWaiting == 0 })
 	if got := origin.Status().Origin.ChunksArchived; got != 1 {
 		t.Errorf("%d chunks are archived", got)
+	}
+}
+
+func TestARestartedOriginDropsWhatItSignedOffAirBeforeItMissedItsViewers(t *testing.T) {
+	s := newSwarm(t, 3)
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	for _, h := range []chunk.Header{{Run: 7, Seq: 1}, {Run: 8, Seq: 2}, {Run: 7, Seq: 3}} {
+		h.Time = 1e18
+		s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(h, [][]byte{noise(1000)}))
+	}
+	s.await("they wait", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 3 })
+	s.origin.stop()
+	s.origin.start()
+	s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: unit.Never, Clock: 7}, Last: 2})
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(8, 2))
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, 3))
+	s.await("none waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 0 })
+	if _, archived := s.event(catalogue.Stream + "/" + catalogue.ChunkName(7, 1)); archived {
+		t.Error("the chunk from off air is archived")
 	}
 }

@@ -227,13 +227,25 @@ func (o *Origin) signBulletin(now unit.Instant) {
 	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.desk.Hold.On() {
 		return
 	}
+	o.signNewBulletin(now)
+}
+
+// RenewBulletin sends a new bulletin down the tree at once.
+func (o *Origin) RenewBulletin(now unit.Instant) {
+	o.signNewBulletin(now)
+	o.down.PositionChanged(now)
+}
+
+func (o *Origin) signNewBulletin(now unit.Instant) {
+	n := &o.node
 	keepers := slices.Clone(n.Position.Keepers)
 	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
-	o.named = keepers[:min(len(keepers), wire.MaxKeepers)]
-	m := &wire.SignedBulletin{Bulletin: o.bulletin(now), Small: o.small}
+	m := &wire.SignedBulletin{Small: o.small}
 	if o.pair != nil {
 		m.Pair = o.pair()
 	}
+	o.named = keepers[:min(len(keepers), m.KeeperRoom())]
+	m.Bulletin = o.bulletin(now)
 	m.Sig = o.signer.Statement(wire.BulletinDomain, m.Signed())
 	n.Bulletins.Newest, n.Bulletins.Signed = m.Bulletin, m
 }

@@ -53,18 +53,26 @@ func TestAnOriginThatWasCutOffShowsNothingFromOffAir(t *testing.T) {
 
 func TestAnOriginThatHasHeardOfTheEndHandsOutNoBacklogFromOffAir(t *testing.T) {
 	t.Parallel()
-	if err := backlogFromOffAir(t, 0); err != nil {
+	if err := backlogFromOffAir(t, 0, true); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestWhatOneSideOfASplitWatchedOffAirGoesNoFurther(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "If you end the show during a split, the other side's viewers go on watching, and up to 6 s of that can reach more viewers when the split heals.", backlogFromOffAir(t, 1))
+	if err := backlogFromOffAir(t, 1, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAViewerThatIsBackBeforeTheOriginsMeetGetsNothingFromOffAir(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "If you end the show during a split, the other side's viewers go on watching until their origin hears of it.", backlogFromOffAir(t, 1, false))
 }
 
 // backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.
-func backlogFromOffAir(t *testing.T, staying int) error {
+// Either the origins or those viewers are the first to be back in touch.
+func backlogFromOffAir(t *testing.T, staying int, originsFirst bool) error {
 	w := newTwins(t)
 	viewers, side := w.screens(staying+3), []*machine{w.first.machine}
 	for _, s := range viewers[:staying] {
@@ -78,7 +86,10 @@ func backlogFromOffAir(t *testing.T, staying int) error {
 	w.backup.node.SetEnded(w.now, true)
 	w.run(1500 * time.Millisecond)
 	w.backup.node.SetEnded(w.now, false)
-	w.isolate(append(side, w.backup.machine)...)
+	w.isolate(w.backup.machine)
+	if originsFirst {
+		w.isolate(append(side, w.backup.machine)...)
+	}
 	w.run(700 * time.Millisecond)
 	w.parted = nil
 	w.run(8 * time.Second)

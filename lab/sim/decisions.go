@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
@@ -30,9 +29,9 @@ func (p *process) keepDecisions(config *failover.BroadcasterConfig) {
 			d.decisions = append(d.decisions, savedDecisions{p.host.now, set})
 		}
 	}
-	config.OnOffAir = func(off offair.Stretch, watchedUntil unit.Instant) {
+	config.OnOffAir = func(off offair.Missed) {
 		if a := p.archivist; a != nil {
-			a.offAir(off, watchedUntil)
+			a.offAir(off)
 		}
 	}
 }

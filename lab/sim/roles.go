@@ -18,7 +18,6 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/task"
-	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
@@ -31,8 +30,8 @@ import (
 // role is what joins a keeper's or the origin's archive to its live part, as the daemon does.
 type role struct {
 	chunk     func(*chunk.Chunk)
-	unshown   func(*chunk.Chunk)                 // the origin's
-	offAir    func(offair.Stretch, unit.Instant) // the origin's
+	unshown   func(*chunk.Chunk)  // the origin's
+	offAir    func(offair.Missed) // the origin's
 	spare     live.RecentMean
 	conduct   misbehave.Keeper
 	pledge    *keeper.Pledge       // a keeper's

@@ -54,7 +54,7 @@ func (v *versions) check(call httpapi.Call, present decision.Set, made []decisio
 	for _, next := range made {
 		stands := present.Get(next.Key)
 		isOwn := call.Console != "" && v.own[next.Key] == consoleDecision{call.Console, stands}
-		if stands.Value != next.Value && stands != seen.Get(next.Key) && !isOwn {
+		if !decision.SaySame(stands, next) && stands != seen.Get(next.Key) && !isOwn {
 			return httpapi.ErrStale
 		}
 	}

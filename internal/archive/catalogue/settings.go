@@ -59,13 +59,14 @@ func (r *Records) Settings() (settings []Setting) {
 	return settings
 }
 
-// OffAir returns the times for which the operator has ended the broadcast.
-func (r *Records) OffAir() offair.Stretches {
+// OffAir returns the times for which the operator has ended the broadcast, and what origins signed before they heard of them.
+func (r *Records) OffAir() (offair.Stretches, []offair.Missed) {
 	var decided []decision.Decision
 	for _, s := range r.Settings() {
 		decided = append(decided, s.Decided())
 	}
-	return decision.Set{}.Merge(decided...).OffAir()
+	set := decision.Set{}.Merge(decided...)
+	return set.OffAir(), set.Missed()
 }
 
 // Settings is that of the catalogue's Records.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -9,21 +10,24 @@ import (
 	"umbra/internal/stream/offair"
 )
 
-// withoutOffAir leaves out the chunks that were made off air, and that no audience saw. An origin that is cut off together with
-// some keepers deposits those before it can hear of the end, and an entry cannot be taken back. The items must be in order.
-func withoutOffAir(items []catalogue.Item, decided offair.Stretches) []catalogue.Item {
+// withoutOffAir leaves out the chunks that were made off air. An origin that is cut off deposits those before it can hear
+// of the end, and an entry cannot be taken back. It names them once it has heard. In case it never does, all unseen chunks from
+// that time are left out too. The items must be in order.
+func withoutOffAir(items []catalogue.Item, decided offair.Stretches, missed []offair.Missed) []catalogue.Item {
 	if len(decided) == 0 {
 		return items
 	}
 	stretches := stretchesByClock(items, decided)
 	return slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		at := it.Place()
-		return at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
+		clock, _ := strconv.ParseUint(at.Run, 16, 64)
+		named := slices.ContainsFunc(missed, func(m offair.Missed) bool { return m.Has(clock, at.Moment) })
+		return named && it.Entry.Telescope == catalogue.Stream || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
 	})
 }
 
-// stretchesByClock gives each stretch to the last clock that had dated a chunk by its start. A decision does not name its clock,
-// and one from a clock that was set back says nothing of what an earlier one has dated.
+// stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.
+// One from a clock that was set back says nothing of what an earlier one has dated.
 func stretchesByClock(items []catalogue.Item, decided offair.Stretches) map[string]offair.Stretches {
 	var clocks []string
 	began := map[string]unit.Instant{}
@@ -36,6 +40,11 @@ func stretchesByClock(items []catalogue.Item, decided offair.Stretches) map[stri
 	slices.Reverse(clocks)
 	stretches := map[string]offair.Stretches{}
 	for _, off := range decided {
+		for _, clock := range clocks {
+			if run, _ := strconv.ParseUint(clock, 16, 64); run == off.Clock {
+				stretches[clock] = append(stretches[clock], off)
+			}
+		}
 		if i := slices.IndexFunc(clocks, func(clock string) bool { return began[clock] <= off.From }); i >= 0 {
 			stretches[clocks[i]] = append(stretches[clocks[i]], off)
 		}

@@ -1,52 +1,84 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
+	"umbra/lab/knownbug"
 )
 
 func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
-	second := func(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
-	deposit := func(run, seq, at uint64) *catalogue.Entry {
-		file := catalogue.File{Name: catalogue.ChunkName(run, seq), Seq: seq, Time: int64(second(at)), Facts: catalogue.ChunkFacts{Unseen: seq != 4}}
-		return &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}
+	ended := decision.Set{}.WithEnd(showSecond(3), true)
+	// heardLate adds the word of an origin whose clock was an hour behind the one that dated the end.
+	heardLate := func(clock, last uint64) decision.Set {
+		set := decision.Set{}.WithEndOn(9, showSecond(3603), true).WithEndOn(9, showSecond(3606), false)
+		return set.WithMissed(showSecond(8), set.OffAir()[0], set.OffAir()[0].On(clock, -time.Hour), last)
 	}
-	ended := decision.Set{}.WithEnd(second(3), true)
 	for name, c := range map[string]struct {
 		decided decision.Set
 		more    signedEntries
 		filter  catalogue.Filter
 		want    []uint64
 	}{
-		"with no end":       {want: []uint64{1, 2, 3, 4, 5, 6, 7}},
-		"after an end":      {decided: ended, want: []uint64{1, 2, 4}},
-		"after reopening":   {decided: ended.WithEnd(second(6), false), want: []uint64{1, 2, 4, 6, 7}},
-		"within a span":     {decided: ended, filter: catalogue.Filter{From: int64(second(4))}, want: []uint64{4}},
-		"asked for by name": {decided: ended, filter: catalogue.Filter{Wanted: []string{catalogue.Stream + "/" + catalogue.ChunkName(7, 3)}}, want: []uint64{3}},
-		"ended by a later run, whose clock was set back": {decided: ended, more: signedEntries{deposit(8, 9, 2)}, want: []uint64{1, 2, 3, 4, 5, 6, 7, 9}},
+		"with no end":               {want: []uint64{1, 2, 3, 4, 5, 6, 7}},
+		"after an end":              {decided: ended, want: []uint64{1, 2, 4}},
+		"after reopening":           {decided: ended.WithEnd(showSecond(6), false), want: []uint64{1, 2, 4, 6, 7}},
+		"named by its origin":       {decided: heardLate(7, 7), want: []uint64{1, 2, 6, 7}},
+		"named up to a chunk":       {decided: heardLate(7, 4), want: []uint64{1, 2, 5, 6, 7}},
+		"named on another clock":    {decided: heardLate(8, 7), want: []uint64{1, 2, 3, 4, 5, 6, 7}},
+		"named by the other origin": {decided: heardLate(7, chunk.Number(2, 7)), want: []uint64{1, 2, 3, 4, 5, 6, 7}},
+		"within a span":             {decided: ended, filter: catalogue.Filter{From: int64(showSecond(4))}, want: []uint64{4}},
+		"asked for by name":         {decided: ended, filter: catalogue.Filter{Wanted: []string{catalogue.Stream + "/" + catalogue.ChunkName(7, 3)}}, want: []uint64{3}},
+		"ended by a later run, whose clock was set back": {decided: ended, more: signedEntries{chunkDeposit(8, 9, 2)}, want: []uint64{1, 2, 3, 4, 5, 6, 7, 9}},
 	} {
-		archive := c.more
-		for seq := uint64(1); seq <= 7; seq++ {
-			archive = append(archive, deposit(7, seq, seq))
-		}
-		for _, d := range c.decided.All() {
-			record, err := catalogue.SettingOf(d).Decision()
-			if err != nil {
-				t.Fatal(err)
-			}
-			archive = append(archive, catalogue.Record(record))
-		}
-		items, err := List(t.Context(), archive, c.filter)
-		var got []uint64
-		for _, it := range items {
-			got = append(got, it.Seq)
-		}
+		got, err := listOffAir(t, c.more, c.decided, c.filter)
 		if err != nil || !slices.Equal(got, c.want) {
 			t.Errorf("%s, it lists %v (%v), want %v", name, got, err, c.want)
 		}
 	}
+}
+
+func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
+	got, err := listOffAir(t, nil, decision.Set{}.WithEndOn(7, showSecond(3), true), catalogue.Filter{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(got) > 2 {
+		err = fmt.Errorf("it lists %v", got)
+	}
+	knownbug.Open(t, "That video stays in the replay if its origin never hears of the end, or loses its disk first.", err)
+}
+
+func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
+
+// chunkDeposit returns the entry of a chunk. Only chunk 4 had an audience.
+func chunkDeposit(run, seq, at uint64) *catalogue.Entry {
+	file := catalogue.File{Name: catalogue.ChunkName(run, seq), Seq: seq, Time: int64(showSecond(at)), Facts: catalogue.ChunkFacts{Unseen: seq != 4}}
+	return &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}
+}
+
+// listOffAir adds chunks 1 to 7 and the decisions to an archive, and returns the numbers that are listed.
+func listOffAir(t *testing.T, archive signedEntries, decided decision.Set, filter catalogue.Filter) ([]uint64, error) {
+	for seq := uint64(1); seq <= 7; seq++ {
+		archive = append(archive, chunkDeposit(7, seq, seq))
+	}
+	for _, d := range decided.All() {
+		record, err := catalogue.SettingOf(d).Decision()
+		if err != nil {
+			t.Fatal(err)
+		}
+		archive = append(archive, catalogue.Record(record))
+	}
+	items, err := List(t.Context(), archive, filter)
+	var got []uint64
+	for _, it := range items {
+		got = append(got, it.Seq)
+	}
+	return got, err
 }

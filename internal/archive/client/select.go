@@ -66,7 +66,8 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	catalogue.MarkVersions(all)
 	correctDates(all)
 	if len(filter.Wanted) == 0 {
-		all = withoutOffAir(all, s.Records.OffAir())
+		decided, missed := s.Records.OffAir()
+		all = withoutOffAir(all, decided, missed)
 	}
 	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	for i, it := range s.Items {

@@ -7,8 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/offair"
 )
@@ -22,22 +26,21 @@ type offAir struct {
 	reachedAt, placedAt time.Duration
 }
 
-// stretch applies to the chunks that were signed before word of it came: those that earlier runs left, and those up to last.
+// stretch applies to the chunks that were signed before word of it came: those that earlier runs left, and those up to newest.
 // The slicer has judged the rest itself.
 type stretch struct {
-	offair.Stretch
-	last         uint64
-	watchedUntil unit.Instant // no viewer got what this run finished later
+	offair.Missed
+	newest uint64
 }
 
 // wordWithin is how soon the other origin's decisions come, once this one has woken or its line is back.
 const wordWithin = 2 * time.Second
 
-// OffAir says when the broadcast was ended. What the origin has signed for that time so far, and given to nobody, is not archived.
-func (f *Feed) OffAir(off offair.Stretch, watchedUntil unit.Instant) {
+// OffAir says when the broadcast was ended. The chunks that it names are not archived, nor are others from that time which nobody was given.
+func (f *Feed) OffAir(off offair.Missed) {
 	f.offAir.mu.Lock()
 	defer f.offAir.mu.Unlock()
-	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load(), watchedUntil})
+	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load()})
 }
 
 func (o *offAir) all() []stretch {
@@ -67,6 +70,26 @@ func (s *stream) awaitWord(ctx context.Context, item *spooled) {
 	}
 }
 
+// commitIfOnAir has a chunk's entry signed. That can take many tries, and word of an end may come before any of them.
+func (s *stream) commitIfOnAir(ctx context.Context, item *spooled, load *upload.PendingShelf) error {
+	tries, stop := context.WithCancel(ctx)
+	defer stop()
+	depositor := s.depositor(s.Tick)
+	register := depositor.Register
+	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+		if ctx.Err() != nil || s.isOffAir(item) {
+			stop()
+			return rpc.RegisterReply{}, context.Canceled
+		}
+		return register(ctx, e)
+	}
+	_, err := depositor.Commit(tries, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*upload.PendingShelf{load})
+	if s.isOffAir(item) {
+		return nil
+	}
+	return err
+}
+
 // span returns how long the chunk took to make. One that holds no video counts as a second.
 func (item *spooled) span() time.Duration {
 	if span, known := media.Span(item.Data); known {
@@ -80,10 +103,10 @@ func (s *stream) isOffAir(item *spooled) bool {
 	one, _ := rangeOf(f.Name)
 	inherited := slices.ContainsFunc(s.spool.inherited, one.Overlaps)
 	return slices.ContainsFunc(s.feed.offAir.all(), func(o stretch) bool {
-		made, span := unit.Instant(f.Time), item.span()
-		// The flag is set as a chunk begins, and so misses those of the first seconds of an outage.
-		unseen := f.Facts.Unseen || !inherited && made.Add(span) > o.watchedUntil
-		return unseen && (inherited || f.Seq <= o.last) && o.Touches(made, span)
+		made := unit.Instant(f.Time)
+		sameClock := o.Clock == 0 || f.Name == catalogue.ChunkName(o.Clock, f.Seq)
+		unseen := f.Facts.Unseen && (inherited || f.Seq <= o.newest) && o.Touches(made, item.span())
+		return sameClock && (unseen || o.Has(o.Clock, chunk.Moment{Seq: f.Seq, Time: made}))
 	})
 }
 

@@ -257,9 +257,5 @@ func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file 
 		return err
 	}
 	s.awaitWord(ctx, &item)
-	if ctx.Err() != nil || s.isOffAir(&item) {
-		return ctx.Err()
-	}
-	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*upload.PendingShelf{load})
-	return err
+	return s.commitIfOnAir(ctx, &item, load)
 }

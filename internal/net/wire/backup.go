@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // Pair is in the bulletins of a broadcast that has two origins. They name each origin's address in turn.
@@ -16,6 +17,8 @@ type Pair struct {
 	Acts  bool // Addr is the acting one's
 	// The viewers down to CallDepth should send each origin a Call.
 	CallDepth uint8
+	// Refused, if set, names recent chunks that an origin signed off air before it heard of the end.
+	Refused *offair.Missed
 }
 
 func (m *Pair) code(c *coder) {
@@ -23,6 +26,16 @@ func (m *Pair) code(c *coder) {
 	c.addr(&m.Addr)
 	c.flag(&m.Acts)
 	u8(c, &m.CallDepth)
+}
+
+// codeRefused is for the end of a bulletin, where the field costs nothing while it is not set.
+func (m *Pair) codeRefused(c *coder) {
+	optional(c, &m.Refused, func(r *offair.Missed, c *coder) {
+		u64(c, &r.Clock)
+		u64(c, &r.From)
+		u64(c, &r.To)
+		u64(c, &r.Last)
+	})
 }
 
 // Duty is what one of two origins is doing.

@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // MaxKeepers is the most keepers in a Bulletin.
@@ -60,8 +61,12 @@ func (m *SignedBulletin) fields(c *coder) {
 	if m.Pair != nil || m.Small || c.mode == reading { // a broadcast with one origin pays nothing for it
 		optional(c, &m.Pair, (*Pair).code)
 	}
-	if m.Small || c.mode == reading {
+	refuses := m.Pair != nil && (m.Pair.Refused != nil || c.mode == reading)
+	if m.Small || refuses || c.mode == reading {
 		c.flag(&m.Small)
+	}
+	if refuses {
+		m.Pair.codeRefused(c)
 	}
 }
 
@@ -79,4 +84,20 @@ func (m *SignedBulletin) Epoch() uint32 {
 		return 0
 	}
 	return m.Pair.Epoch
+}
+
+// Refused returns the chunks that no viewer may play. The zero value has none.
+func (m *SignedBulletin) Refused() offair.Missed {
+	if m.Pair == nil || m.Pair.Refused == nil {
+		return offair.Missed{}
+	}
+	return *m.Pair.Refused
+}
+
+// KeeperRoom returns how many keepers the bulletin may name. Refused chunks take the place of two.
+func (m *SignedBulletin) KeeperRoom() int {
+	if m.Pair != nil && m.Pair.Refused != nil {
+		return MaxKeepers - 2
+	}
+	return MaxKeepers
 }

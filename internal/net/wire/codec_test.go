@@ -14,6 +14,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/offair"
 )
 
 // filler gives every field of a message a value that the wire carries exactly.
@@ -171,8 +172,21 @@ func largest(k kind) *Packet {
 	case *Reply:
 		m.Offers = nil           // it has a beat or offers, and the beat is the larger
 		m.Heartbeat.Ticket = nil // only a child that has settled gets one
+		m.Heartbeat.Bulletin.Pair.Refused = nil
+	case *Heartbeat:
+		m.Bulletin.Pair.Refused = nil // TestRefusedChunksMakeABulletinNoLarger
 	}
 	return p
+}
+
+func TestRefusedChunksMakeABulletinNoLarger(t *testing.T) {
+	m := largest(kindHeartbeat).Msg.(*Heartbeat).Bulletin
+	without := len(m.Signed())
+	m.Pair.Refused = new(offair.Missed)
+	m.Keepers = m.Keepers[:m.KeeperRoom()]
+	if with := len(m.Signed()); with > without {
+		t.Errorf("it grows from %d to %d bytes", without, with)
+	}
 }
 
 func TestTheLargestMessagesFitADatagram(t *testing.T) {

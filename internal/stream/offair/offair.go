@@ -7,10 +7,24 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 )
 
 // Stretch is a time for which the operator ended the broadcast. To is unit.Never while it lasts.
-type Stretch struct{ From, To unit.Instant }
+type Stretch struct {
+	From, To unit.Instant
+	// Clock is the chunk.Header.Run of the clock that gave those dates, or zero if that is not known.
+	Clock uint64
+}
+
+// On returns the stretch with the dates of a clock that is so far ahead of its own.
+func (s Stretch) On(clock uint64, ahead time.Duration) Stretch {
+	if s.To != unit.Never {
+		s.To = s.To.Add(ahead)
+	}
+	s.From, s.Clock = s.From.Add(ahead), clock
+	return s
+}
 
 // Touches reports whether any part of a chunk was made during the stretch. Its last picture was made span after its first.
 func (s Stretch) Touches(made unit.Instant, span time.Duration) bool {
@@ -23,4 +37,15 @@ type Stretches []Stretch
 // Touch reports whether any of them touches a chunk.
 func (all Stretches) Touch(made unit.Instant, span time.Duration) bool {
 	return slices.ContainsFunc(all, func(s Stretch) bool { return s.Touches(made, span) })
+}
+
+// Missed is a stretch that an origin heard of only when it had signed its chunks up to Last.
+type Missed struct {
+	Stretch
+	Last uint64
+}
+
+// Has reports whether a chunk is one of those, and was made during the stretch.
+func (m Missed) Has(clock uint64, at chunk.Moment) bool {
+	return clock == m.Clock && at.Seq <= m.Last && chunk.SameOrigin(at.Seq, m.Last) && m.Touches(at.Time, time.Second)
 }

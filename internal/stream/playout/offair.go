@@ -1,6 +1,8 @@
 package playout
 
 import (
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
@@ -43,4 +45,23 @@ func (o *shownOffAir) touches(c *chunk.Chunk) bool {
 // outdates reports whether another epoch signed a slice before it could have heard of an end that still stands. Such a slice shows no reopening.
 func (o *shownOffAir) outdates(s *chunk.Slice) bool {
 	return s.Run == o.run && s.Pos.Epoch() != o.epoch && !o.over && s.Time.Sub(o.To) < midChunk
+}
+
+// Refuse takes the chunks that a bulletin with the given date names as made off air. One that names none changes nothing.
+func (p *Player) Refuse(missed offair.Missed, signed unit.Instant) {
+	if missed.Last != 0 && missed != p.refused {
+		p.refused = missed
+		p.Store.Withhold(missed, signed)
+	}
+}
+
+// inStepAge is the age up to which a child that keeps up may still need a slice repaired. Such a child gets the bulletin too.
+const inStepAge = time.Second
+
+// Withhold keeps viewers who return from fetching chunks that were made off air, before a bulletin can tell them so.
+func (s *Store) Withhold(missed offair.Missed, now unit.Instant) {
+	old := now.Add(-inStepAge)
+	if tip := s.tip; tip != nil && tip.Run == missed.Clock && chunk.SameOrigin(tip.Seq, missed.Last) && missed.From < old {
+		s.Forget(min(missed.To, old))
+	}
 }

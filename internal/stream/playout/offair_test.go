@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // Seconds 1 and 2 are off air. The other origin has not heard of that.
@@ -26,5 +27,17 @@ func TestAViewerThatWasToldOfTheEndPlaysNothingThatAnotherRunMadeThen(t *testing
 		if v.Chunks != before+1 || v.Played != uint64(other.first)+3 {
 			t.Errorf("told %s, it shows %v", name, v.output)
 		}
+	}
+}
+
+func TestAViewerPlaysNothingThatABulletinNamesAsOffAir(t *testing.T) {
+	o := origin{1, 10, 0}
+	v := newViewer(0).ask(o)
+	v.until(1.1).get(o.chunk(0)...)
+	v.Refuse(offair.Missed{Stretch: offair.Stretch{From: o.chunk(1)[0].Time, To: o.chunk(2)[0].Time, Clock: 1}, Last: 11}, o.clock(v.at))
+	v.Refuse(offair.Missed{}, o.clock(v.at))
+	v.until(3.1).get(o.chunk(1)...).get(o.chunk(2)...)
+	if v.Chunks != 2 || v.Played != 12 {
+		t.Errorf("it shows %v", v.output)
 	}
 }

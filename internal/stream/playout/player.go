@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 const (
@@ -52,6 +53,7 @@ type Player struct {
 	state     State
 	announced announcement
 	offAir    shownOffAir
+	refused   offair.Missed
 	notes     *chunk.Slice
 	next      chunk.Pos // the first slice not yet looked at
 	wasHeld   bool      // when playWhole last ran
@@ -242,7 +244,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.offAir.touches(c) {
+	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment()) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()

@@ -64,7 +64,9 @@ const (
 const MarkedKind = "marked"
 
 // isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
-func isHistory(kind string) bool { return kind == offAirKind || kind == MarkedKind }
+func isHistory(kind string) bool {
+	return kind == offAirKind || kind == missedKind || kind == MarkedKind
+}
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.
 type Set struct {

@@ -25,3 +25,20 @@ func TestAnOriginThatMissedSeveralEndsLearnsOfEach(t *testing.T) {
 		t.Errorf("it was off air for %v", got)
 	}
 }
+
+func TestAnEndStaysOffAirWhenAnOriginThatMissedItDecidesLater(t *testing.T) {
+	here := Set{}.WithEndOn(7, 10, true)
+	for name, c := range map[string]struct {
+		there Set
+		want  offair.Stretches
+	}{
+		"reopens":          {Set{}.WithEnd(20, false), offair.Stretches{{From: 10, To: 20, Clock: 7}}},
+		"ends too":         {Set{}.WithEnd(20, true), offair.Stretches{{From: 20, To: unit.Never}, {From: 10, To: 20, Clock: 7}}},
+		"ends and reopens": {Set{}.WithEnd(20, true).WithEnd(30, false), offair.Stretches{{From: 20, To: 30}, {From: 10, To: 20, Clock: 7}}},
+		"has heard":        {here.WithEndOn(7, 15, false).WithEnd(20, true), offair.Stretches{{From: 20, To: unit.Never}, {From: 10, To: 15, Clock: 7}}},
+	} {
+		if got := here.Merge(c.there.All()...).KeepingEndOf(here, 40).OffAir(); !slices.Equal(got, c.want) {
+			t.Errorf("if the other origin %s, the times off air are %v", name, got)
+		}
+	}
+}

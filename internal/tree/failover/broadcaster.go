@@ -40,9 +40,8 @@ type BroadcasterConfig struct {
 	Reopening Reopening
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
-	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it,
-	// which no viewer got after watchedUntil. It must not block.
-	OnOffAir func(off offair.Stretch, watchedUntil unit.Instant)
+	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it. It must not block.
+	OnOffAir func(off offair.Missed)
 	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
 	Recall func(*chunk.Slice)
 	// Counter, if set, is what gives chunks their counts in Label and Retime.
@@ -76,6 +75,7 @@ type Broadcaster struct {
 	partner   partner
 	evidence  evidence
 	ending    ending
+	late      lateWord
 	recall    notes.Recall
 	notesRead *chunk.Slice // the last that the stream has brought to Recall
 
@@ -96,6 +96,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	seed[0]++ // not the stream that the first role draws from
 	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(tree.Roles)}
 	b.clock.last = now
+	b.late = lateWord{leads: map[uint64]time.Duration{}, startedAt: now}
 	b.cfg.Counter = cmp.Or[Counter](cfg.Counter, noCounter{})
 	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
 		b.relay.Node().Conns.SendPlain(now, to, m)
@@ -129,6 +130,7 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 	lead.Run, lead.Pair, lead.Shown = b.clock.run, b.pair, b.shown
 	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
 	b.clock.run = b.origin.Run()
+	b.late.leads[b.clock.run] = b.clock.offset
 	if b.origin.Slicer.Epoch() != 0 {
 		b.signedRun = b.clock.run
 	}
@@ -142,6 +144,7 @@ type signing struct {
 }
 
 func (e signing) Play(c *chunk.Chunk) {
+	e.b.late.released = c.Header
 	if e.b.partner.paired() {
 		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
 		e.b.releasedAt = e.b.clock.last
@@ -222,7 +225,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	if b.cfg.OnDuty != nil {
 		b.cfg.OnDuty(true, why)
 	}
-	b.origin.Slicer.SetOffAir(now, b.cfg.Decisions.OffAir())
+	b.origin.Slicer.SetOffAir(now, b.offAir())
 	if !cfg.Ended {
 		b.origin.Slicer.Resume(now)
 	}
@@ -240,7 +243,7 @@ func (b *Broadcaster) pair() *wire.Pair {
 		return nil
 	}
 	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.partner.ownAddr(), Acts: true}, b.relay.Node().Bulletins.Signed
-	m.CallDepth = b.callDepth(b.clock.last)
+	m.CallDepth, m.Refused = b.callDepth(b.clock.last), b.refused()
 	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
 		m.Addr, m.Acts = b.partner.linkAddr(), false
 	}

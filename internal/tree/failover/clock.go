@@ -25,10 +25,18 @@ type sharedClock struct {
 	last   unit.Instant
 }
 
+// clockGap returns how far the clock of a beacon that was on its way for at most trip is ahead. It is zero if that may be under clockStep.
+func clockGap(now unit.Instant, m *wire.Beacon, trip time.Duration) time.Duration {
+	if ahead := m.Time.Sub(now); ahead >= clockStep || ahead+trip <= -clockStep {
+		return ahead
+	}
+	return 0
+}
+
 // follow takes the time from a beacon that was on its way for at most trip. It returns by how much the clock had to step, if it did.
 func (c *sharedClock) follow(now unit.Instant, m *wire.Beacon, trip time.Duration) (step time.Duration) {
 	behind := m.Time.Sub(now)
-	if behind < clockStep && behind+trip > -clockStep {
+	if clockGap(now, m, trip) == 0 {
 		c.run, c.offset = m.Run, c.offset+min(max(behind, -slewBack), slewAhead)
 		return 0
 	}

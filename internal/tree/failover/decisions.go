@@ -2,11 +2,9 @@ package failover
 
 import (
 	"cmp"
-	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
-	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
@@ -26,38 +24,30 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 	if merged.Digest() == b.cfg.Decisions.Digest() {
 		return
 	}
-	known := b.cfg.Decisions.OffAir()
-	b.adopt(b.weighEnd(now, merged))
-	for _, off := range b.cfg.Decisions.OffAir() {
-		if slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
-			continue
-		}
-		b.withholdBacklog(now, off)
-		if b.cfg.OnOffAir != nil {
-			b.cfg.OnOffAir(off, b.Feed.watchedAt)
-		}
+	before := b.refused()
+	merged = b.weighEnd(now, merged).KeepingEndOf(b.cfg.Decisions, now)
+	news := b.newlyOffAir(merged)
+	for _, off := range news {
+		merged = b.withMissed(now, merged, off)
 	}
-}
-
-// withholdBacklog keeps viewers who return from fetching what this run signed off air, with nobody watching, before it heard of the end.
-func (b *Broadcaster) withholdBacklog(now unit.Instant, off offair.Stretch) {
-	until := min(off.To, now)
-	if b.origin != nil && now.Sub(off.From) > watchedFor && until.Sub(b.Feed.watchedAt) > watchedFor {
-		b.relay.Node().Store.Forget(until)
+	b.adopt(merged)
+	b.tellArchive(news)
+	if refused := b.refused(); b.origin != nil && refused != nil && (before == nil || *before != *refused) {
+		b.relay.Node().Store.Withhold(*refused, now)
+		b.origin.RenewBulletin(now)
 	}
 }
 
 // recallOffAir repeats at a start the times off air that an earlier process may have heard of late. Chunks of them may still be on its disk.
 func (b *Broadcaster) recallOffAir() {
-	if b.cfg.OnOffAir == nil || !b.cfg.Backup && b.cfg.Seen == 0 && len(b.cfg.Origins) < 2 {
+	if !b.cfg.Backup && b.cfg.Seen == 0 && len(b.cfg.Origins) < 2 {
 		return
 	}
-	for _, off := range b.cfg.Decisions.OffAir() {
-		if off.To == unit.Never {
-			_, off.To = b.cfg.Decisions.Ended() // nothing was signed once both origins had heard
-		}
-		b.cfg.OnOffAir(off, 0)
+	stretches := b.cfg.Decisions.OffAir()
+	if len(stretches) > 0 && stretches[0].To == unit.Never {
+		_, stretches[0].To = b.cfg.Decisions.Ended() // nothing was signed once both origins had heard
 	}
+	b.tellArchive(stretches)
 }
 
 // adopt carries out a new set of decisions.

@@ -1,16 +1,13 @@
 package failover
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
-	"umbra/lab/knownbug"
 )
 
 func TestARestartedOriginTellsItsArchiveOfEachTimeOffAirAgain(t *testing.T) {
@@ -19,7 +16,7 @@ func TestARestartedOriginTellsItsArchiveOfEachTimeOffAirAgain(t *testing.T) {
 	var told offair.Stretches
 	cfg := b.cfg
 	cfg.Decisions = set.Merge(set.Next(35, decision.EndHeard, ""))
-	cfg.OnOffAir = func(off offair.Stretch, _ unit.Instant) { told = append(told, off) }
+	cfg.OnOffAir = func(off offair.Missed) { told = append(told, off.Stretch) }
 	NewBroadcaster(b.now, cfg, b)
 	if !slices.Equal(told, offair.Stretches{{From: 30, To: 35}, {From: 10, To: 20}}) {
 		t.Errorf("it tells of %v", told)
@@ -27,15 +24,25 @@ func TestARestartedOriginTellsItsArchiveOfEachTimeOffAirAgain(t *testing.T) {
 }
 
 func TestATimeOffAirReachesTheArchiveOnTheClockThatDatedItsChunks(t *testing.T) {
-	b := newLoneBackup()
-	var told offair.Stretch
-	b.cfg.OnOffAir = func(off offair.Stretch, _ unit.Instant) { told = off }
-	theirs := b.now.Add(time.Hour)
-	page, _ := decision.Set{}.WithEnd(theirs-20, true).WithEnd(theirs-10, false).Page(0, wire.MaxDecisions)
-	b.mergeDecisions(b.now, &wire.Beacon{Run: 7, Time: theirs, Decisions: page})
-	var seen error
-	if told != (offair.Stretch{From: b.now - 20, To: b.now - 10}) {
-		seen = fmt.Errorf("at %v, it tells of %v", b.now, told)
+	for _, hasFollowed := range []bool{false, true} {
+		b := newLoneBackup()
+		cfg := b.cfg
+		cfg.Backup, cfg.Reserve = false, func(uint64) {}
+		var told []offair.Missed
+		cfg.OnOffAir = func(off offair.Missed) { told = append(told, off) }
+		b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+		b.feed("abcd")
+
+		want := offair.Missed{Stretch: offair.Stretch{From: b.now - 3e9, To: b.now - 1e9, Clock: b.clock.run}, Last: 4}
+		theirs := want.On(7, time.Hour)
+		m := &wire.Beacon{Run: 7, Time: b.now.Add(time.Hour)}
+		if hasFollowed { // the other origin heard this one first, and has taken its clock
+			m = &wire.Beacon{Run: b.clock.run, Time: b.now, MetRun: 7, MetAhead: time.Hour}
+		}
+		m.Decisions, _ = decision.Set{}.WithEndOn(7, theirs.From, true).WithEndOn(7, theirs.To, false).Page(0, wire.MaxDecisions)
+		b.followPartner(b.now, m, 0, false)
+		if named := b.cfg.Decisions.Missed(); !slices.Contains(told, want) || !slices.Equal(named, []offair.Missed{want}) {
+			t.Errorf("it tells the archive of %v, and names %v, want %v", told, named, want)
+		}
 	}
-	knownbug.Open(t, "An origin that restarts with a wrong clock during a split can archive seconds from a time off air at the other.", seen)
 }

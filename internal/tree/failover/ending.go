@@ -81,7 +81,7 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
-	b.adopt(b.cfg.Decisions.WithEnd(max(b.wake(local), e.at+1), ended))
+	b.adopt(b.cfg.Decisions.WithEndOn(b.clock.run, max(b.wake(local), e.at+1), ended))
 }
 
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.
@@ -101,5 +101,5 @@ func (b *Broadcaster) followEnd(now unit.Instant) {
 	default:
 		s.Reopen()
 	}
-	s.SetOffAir(now, b.cfg.Decisions.OffAir())
+	s.SetOffAir(now, b.offAir())
 }

@@ -43,7 +43,6 @@ type Feed struct {
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
 	forgotAt             unit.Instant  // when the buffer was last emptied, because the broadcast was ended
-	watchedAt            unit.Instant  // when a child was last heard, as of the last chunk that this node began to sign
 	ownRhythmAt          unit.Instant  // when the last chunk with slicer.Start.OwnRhythm began
 	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
 	released             slicer.Signed // that chunk with its own print and date, once signed has lost them
@@ -152,9 +151,6 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 		f.forgetIfEnded()
 	}
 	if s := f.slicer(); s != nil {
-		for _, ch := range f.node.relay.Down().Children.Progress() {
-			f.watchedAt = min(now, max(f.watchedAt, ch.HeardAt)) // the clock may have been set back
-		}
 		st.Unseen = !f.watched(now) || f.partedFromAudience(now)
 		s.Begin(now, st)
 		s.Took(take)

@@ -13,7 +13,7 @@ func (b *Broadcaster) archiveMissed(now unit.Instant) {
 		return
 	}
 	cfg := &b.cfg
-	for _, plan := range b.Feed.buffer.Missed(cfg.Decisions.OffAir()) {
+	for _, plan := range b.Feed.buffer.Missed(b.offAir()) {
 		plan.Epoch = b.highestEpoch()
 		s := slicer.New(now, slicer.Config{
 			Signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, Run: b.clock.run, Seed: b.random.Uint64(), Backup: cfg.Backup,
@@ -22,7 +22,7 @@ func (b *Broadcaster) archiveMissed(now unit.Instant) {
 			OnUnshown: cfg.Unshown,
 		})
 		s.Record = &b.record
-		s.SetOffAir(now, cfg.Decisions.OffAir())
+		s.SetOffAir(now, b.offAir())
 		s.Resume(now)
 	}
 }

@@ -1,12 +1,14 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // This file keeps what a Broadcaster's runs sign of other runs: how their clocks compare, and counts that are above theirs.
@@ -47,7 +49,8 @@ func (b *Broadcaster) leaveClock(run uint64, step time.Duration) {
 	for _, m := range former.Met {
 		b.meet(m.Run, m.Ahead-step)
 	}
-	if run == b.signedRun {
+	datedAnEnd := slices.ContainsFunc(b.cfg.Decisions.OffAir(), func(off offair.Stretch) bool { return off.Clock == run })
+	if run == b.signedRun || datedAnEnd {
 		b.meet(run, -step)
 	}
 }

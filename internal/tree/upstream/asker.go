@@ -206,7 +206,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	if a.origin.due != 0 && now >= a.origin.due {
 		a.askOrigin(now, purpose)
 		a.origin.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.origin.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
-		if a.queued && n.Bulletins.Newest.Ended { // the origin may well have been switched off
+		if a.queued && n.Bulletins.Newest.Ended && now.Sub(a.firstOpen) >= tuning.OrphanRetry { // the origin may well have been switched off
 			a.origin.due = max(a.origin.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
 		}
 	}
@@ -336,6 +336,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	}
 	if m.End != nil {
 		a.end.take(m.End, u.verifier)
+	}
+	// An answer with offers has no room for a bulletin. The signed time brings one, and shows whether the broadcast has been reopened.
+	if q.toOrigin && m.End == nil && m.Bulletin == nil && n.Bulletins.Newest.Ended {
+		u.timekeeper.due = now
 	}
 	if m.Bulletin != nil {
 		u.timekeeper.heardOf(now, m.Bulletin.Run)

@@ -1,0 +1,114 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree/decision"
+)
+
+// This file has what a Broadcaster does about a time off air that it hears of late, or that another clock has dated.
+
+// lateWord is what the node needs for that.
+type lateWord struct {
+	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
+	leads     map[uint64]time.Duration
+	startedAt unit.Instant // in the machine's time
+	released  chunk.Header // the last chunk that this process gave to viewers
+}
+
+// compareClock notes the other origin's clock, from a beacon that was on its way for at most trip.
+func (b *Broadcaster) compareClock(now unit.Instant, m *wire.Beacon, trip time.Duration) {
+	lead := b.clock.offset + clockGap(now, m, trip)
+	b.late.leads[m.Run] = lead
+	if _, known := b.late.leads[m.MetRun]; !known {
+		b.late.leads[m.MetRun] = lead + m.MetAhead
+	}
+}
+
+// lead returns how far a clock is ahead of the machine's time, if that is known.
+func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
+	if clock == b.clock.run {
+		return b.clock.offset, clock != 0
+	}
+	lead, known = b.late.leads[clock]
+	return lead, known && clock != 0
+}
+
+// onClock returns a stretch as a clock would have dated it. If the two clocks have not met, it keeps its dates and names no clock.
+func (b *Broadcaster) onClock(off offair.Stretch, clock uint64) offair.Stretch {
+	if off.Clock == clock {
+		return off
+	}
+	from, knowsFrom := b.lead(off.Clock)
+	to, knowsTo := b.lead(clock)
+	if !knowsFrom || !knowsTo {
+		return off.On(0, 0)
+	}
+	return off.On(clock, to-from)
+}
+
+// offAir returns the decided stretches on the node's present clock.
+func (b *Broadcaster) offAir() offair.Stretches {
+	stretches := b.cfg.Decisions.OffAir()
+	for i, off := range stretches {
+		stretches[i] = b.onClock(off, b.clock.run)
+	}
+	return stretches
+}
+
+// newlyOffAir returns the stretches of a merged set that the node has not heard of.
+func (b *Broadcaster) newlyOffAir(merged decision.Set) offair.Stretches {
+	known := b.cfg.Decisions.OffAir()
+	return slices.DeleteFunc(merged.OffAir(), func(off offair.Stretch) bool {
+		return slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From })
+	})
+}
+
+// withMissed adds to a set which of this origin's chunks may be from a stretch that it has just heard of.
+func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch) decision.Set {
+	last := b.late.released
+	if dated := b.onClock(off, last.Run); dated.Clock != 0 && last.Time.Add(time.Second) > dated.From {
+		set = set.WithMissed(now, off, dated, last.Seq)
+	}
+	// An earlier process has left no word of its clock, so this covers it only if it shared the stretch's.
+	lead, _ := b.lead(off.Clock)
+	if off.Clock != 0 && b.cfg.Reserved != 0 && off.From < b.late.startedAt.Add(lead) {
+		set = set.WithMissed(now, off, off, b.cfg.Reserved)
+	}
+	return set
+}
+
+// tellArchive gives OnOffAir some stretches, and all that origins have missed of them.
+func (b *Broadcaster) tellArchive(stretches offair.Stretches) {
+	if b.cfg.OnOffAir == nil {
+		return
+	}
+	for _, off := range stretches {
+		dated := b.onClock(off, b.signedRun)
+		if dated.From == off.From {
+			dated.Clock = 0 // earlier runs may have had the same time too
+		} else {
+			b.cfg.OnOffAir(offair.Missed{Stretch: off})
+		}
+		b.cfg.OnOffAir(offair.Missed{Stretch: dated})
+	}
+	for _, missed := range b.cfg.Decisions.MissedOf(stretches) {
+		b.cfg.OnOffAir(missed)
+	}
+}
+
+// refused returns what viewers must not play, of the chunks that are new enough for that. It is nil if there are none.
+func (b *Broadcaster) refused() (refused *offair.Missed) {
+	for _, m := range b.cfg.Decisions.Missed() {
+		if m.Clock == b.clock.run && m.To > b.clock.last.Add(-playout.MaxLag) && (refused == nil || m.Last > refused.Last) {
+			refused = &m
+		}
+	}
+	return refused
+}
