@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tuning"
+	"umbra/lab/knownbug"
 )
 
 const start = unit.Instant(time.Hour)
@@ -111,6 +113,21 @@ func TestAPlaceThatWasWonWithRoomIsOwedWhileThatRoomIsGone(t *testing.T) {
 	if joiner.Rank().Compare(orphan) <= 0 {
 		t.Errorf("with slots again, its rank is %+v", joiner.Rank())
 	}
+}
+
+func TestAClimberThatDoesNotGoBackEvictsNobody(t *testing.T) {
+	b, a, _ := uplink(2 * unit.Mbps)
+	holder, climber := a.grant(start, viewer(1, time.Hour)), &Lease{MoveTime: tuning.MoveTime}
+	a.Grant(start, climber, viewer(12, 0), Exchanging, holder)
+	climber.Press(start)
+	for second := range 10 {
+		b.Settle(start.Add(time.Duration(second) * time.Second))
+	}
+	var seen error
+	if holder.State() == Evicted {
+		seen = errors.New("the holder is evicted, though no upload has gone")
+	}
+	knownbug.Open(t, "A peer that climbs into a viewer's place and does not go back can have that viewer cut off, if it claims a larger branch.", seen)
 }
 
 func TestTwoNodesDrawOnOneBudgetAtTheirOwnCosts(t *testing.T) {
