@@ -43,6 +43,8 @@ Its spool, the archive's readers and the bulletins all use that one record, whoe
 | 2178 | An origin that had never signed left the end's clock without telling of it. | It tells of that clock too. |
 | 1119, 1608, 2091, 2106 | A chunk that nobody played counted as watched. | The record replaces the guess. |
 | 1734 | A later decision at the origin that had not heard replaced the end, and the stretch was forgotten. Pressing "end" at both origins does that too. | The origin that had the end keeps its stretch. |
+| 2163, 3099, 3198 | A restarted origin did not tell its archive of the stretches again. It skipped that if it knew of no backup, and the simulator dropped the call. | It always repeats what it has missed, and the simulator passes that on. |
+| 3438 | An origin woke with an old end, and its own last slice then overruled the reopening for good. | Its own slice counts as no news. |
 | 429, 1083, 1476 | A viewer without a place said "ended" for too long. One unanswered question cost it another pause of about 10 s, and an answer with offers has no bulletin. | It repeats the question for 2 s, and asks for the signed time after such an answer. |
 
 Naming the chunks in bulletins was expected to protect returning viewers by itself. It did not: on a connection that had survived, they played the backlog 70 ms after the line came back, and before any bulletin.
@@ -53,7 +55,7 @@ The price is that an end pressed by mistake at a backup that is cut off takes th
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
-So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (seeds 1734 and 2163). Only the readers can leave it out.
+So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (apparently seed 1734). Only the readers can leave it out.
 In the same way, a reopening at an origin that dies before it has told anybody leaves the show ended (seeds 1494, 1602 and 2241). The checker still reports both cases.
 
 The checker excuses an end or a reopening that was lost with its origin's disk before the origins met. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.

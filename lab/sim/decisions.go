@@ -32,6 +32,8 @@ func (p *process) keepDecisions(config *failover.BroadcasterConfig) {
 	config.OnOffAir = func(off offair.Missed) {
 		if a := p.archivist; a != nil {
 			a.offAir(off)
+		} else {
+			p.recalled = append(p.recalled, off)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 	"umbra/internal/tree/pictures"
@@ -24,6 +25,7 @@ type process struct {
 	origin      *pictures.Origin
 	rogue       *misbehave.Rogue // nil unless it has ever misbehaved
 	archivist   *archivist       // nil unless it has a part in the archive
+	recalled    []offair.Missed  // what an origin told of before its archivist started
 	carrier     *carrier         // nil for a program on UDP
 	overhead    int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake        time.Duration

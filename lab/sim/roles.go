@@ -123,6 +123,9 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
 	a.offAir, feed.DecisionsKnownUntil = feed.OffAir, a.process.origin.Full.DecisionsKnownUntil
+	for _, off := range a.process.recalled {
+		feed.OffAir(off)
+	}
 	a.main(func() {
 		r, err := registrar.Open(a.ctx, cfg, feed, a.claim)
 		must(err)

@@ -191,7 +191,7 @@ func (b *Broadcaster) watch(now unit.Instant) {
 // standBy gives the show up to a run that outranks this one's.
 func (b *Broadcaster) standBy(now unit.Instant) {
 	if b.origin.Slicer.Epoch() != 0 {
-		b.ending.ended, b.ending.at = b.cfg.Ended, now // its own last statement
+		b.ending.ended, b.ending.at, b.ending.echo = b.cfg.Ended, now, true // its own last statement
 	}
 	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.Feed.buffer.Unsigned()

@@ -46,3 +46,31 @@ func TestATimeOffAirReachesTheArchiveOnTheClockThatDatedItsChunks(t *testing.T) 
 		}
 	}
 }
+
+func TestAnOriginThatRestartsAloneStillTellsItsArchiveWhatItMissed(t *testing.T) {
+	b := newLoneBackup()
+	set := decision.Set{}.WithEndOn(7, 10, true).WithEndOn(7, 20, false)
+	want := offair.Missed{Stretch: set.OffAir()[0], Last: 5}
+	var told []offair.Missed
+	cfg := b.cfg
+	cfg.Backup, cfg.Decisions = false, set.WithMissed(25, want.Stretch, want.Stretch, want.Last)
+	cfg.OnOffAir = func(off offair.Missed) { told = append(told, off) }
+	NewBroadcaster(b.now, cfg, b)
+	if !slices.Contains(told, want) {
+		t.Errorf("it tells of %v", told)
+	}
+}
+
+func TestAnOriginsOwnOldEndOverrulesNoReopening(t *testing.T) {
+	b := newLoneBackup()
+	b.takeOver(b.now, OriginSilent)
+	b.feed("a")
+	b.SetEnded(b.now, true)
+	b.feed("bcd")
+	b.standBy(b.now)
+	b.takeOver(b.now, OriginSilent)
+	b.Learn(b.now, decision.Set{}.WithEnd(b.now.Add(-time.Second), false).All()...)
+	if b.ended() {
+		t.Errorf("the broadcast stays ended: %v", b.cfg.Decisions.All())
+	}
+}
