@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -24,7 +23,7 @@ type blankMark struct {
 
 func blankMarkOf(cfg Config) blankMark {
 	boot, err := machine.Boot()
-	if err != nil || cfg.TempDir == "" {
+	if err != nil || othersCanMove(cfg.TempDir) {
 		return blankMark{}
 	}
 	mac := hmac.New(sha256.New, cfg.Key.Seed())
@@ -33,22 +32,59 @@ func blankMarkOf(cfg Config) blankMark {
 	return blankMark{filepath.Join(cfg.TempDir, fmt.Sprintf("umbra-blank-%x", sum[:12])), sum[12:]}
 }
 
-// set may fail, and then the operator is asked to vouch after a restart.
-func (m blankMark) set() { os.WriteFile(m.path, m.secret, 0o600) }
-
-func (m blankMark) isSet() bool {
-	info, err := os.Lstat(m.path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() != int64(len(m.secret)) {
-		return false
-	}
-	content, err := os.ReadFile(m.path)
-	return err == nil && bytes.Equal(content, m.secret)
+// othersCanMove reports whether other users could take a file out of a folder, and bring it back later.
+func othersCanMove(dir string) bool {
+	info, err := os.Stat(dir)
+	return err != nil || info.Mode()&0o022 != 0 && info.Mode()&fs.ModeSticky == 0
 }
 
-func (m blankMark) clear() error {
-	err := os.Remove(m.path)
-	if errors.Is(err, fs.ErrNotExist) || !m.isSet() {
+// set writes through nothing that is there already. If it fails, the operator is asked to vouch after a restart.
+func (m blankMark) set() {
+	file, err := os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		file.Write(m.secret)
+		file.Close()
+	}
+}
+
+// open returns nil unless the mark is set. Anybody can put a link or a pipe under its name, at any moment. So only the open file is
+// examined, and it is opened for writing too, which never waits for a pipe's other end.
+func (m blankMark) open() *os.File {
+	dir, name := filepath.Split(m.path)
+	root, err := os.OpenRoot(dir)
+	if err != nil {
 		return nil
 	}
-	return err
+	defer root.Close()
+	file, err := root.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return nil
+	}
+	content := make([]byte, len(m.secret))
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		file.Read(content)
+	}
+	if !bytes.Equal(content, m.secret) {
+		file.Close()
+		return nil
+	}
+	return file
+}
+
+func (m blankMark) isSet() bool {
+	file := m.open()
+	defer file.Close()
+	return file != nil
+}
+
+// clear empties the file first, since somebody may have given it a second name.
+func (m blankMark) clear() error {
+	file := m.open()
+	if file == nil {
+		return nil
+	}
+	defer file.Close()
+	defer os.Remove(m.path)
+	return file.Truncate(0)
 }
