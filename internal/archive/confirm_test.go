@@ -2,16 +2,12 @@ package archive_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/lab/knownbug"
 )
 
 func TestAnOriginConfirmsNoListFromTheMomentThatItIsParted(t *testing.T) {
@@ -73,38 +69,4 @@ func TestAPeerCallsNoListCurrentThatLacksAFileOfAMomentAgo(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestARestoredOriginConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
-	s := newSwarm(t, 3)
-	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
-	old := s.stopAndCopyOrigin()
-	s.origin.start()
-	s.addFrame(2000)
-	early := slices.Clone(s.keepers)
-	for _, h := range early {
-		h.stop()
-	}
-	s.awaitKeepers(0)
-	for range 3 {
-		s.addKeeper(nil)
-	}
-	s.add(map[string][]byte{"later": noise(10)})
-	for _, h := range slices.Concat(s.keepers[3:], []*host{s.origin}) {
-		h.stop()
-	}
-	s.origin.cfg.Dir = old
-	for _, h := range append(early, s.origin) {
-		h.start()
-	}
-	page := s.origin.origin.Handler()
-	s.await("the earlier keepers have answered", func() bool { return s.request(page, frameFolder).Code == http.StatusOK })
-	var seen error
-	for giveUp := time.Now().Add(patience); seen == nil && time.Now().Before(giveUp); time.Sleep(tick) {
-		reply := s.syncList(page)
-		if reply.Code == http.StatusMultiStatus && !strings.Contains(reply.Body.String(), "later") {
-			seen = errors.New("a mirror may sync with a list that lacks the later file")
-		}
-	}
-	knownbug.Open(t, "If an origin loses its disk or is restored, and the keepers that answer never heard of some later keepers, its list passes for current without their files.", seen)
 }

@@ -129,11 +129,16 @@ func (o *Origin) warn(status Status) {
 		Text:   "Earlier station files are refused. This origin may have missed a revocation, on an old copy of its disk or while the other origin is out of reach, and too few of its earlier keepers have answered.",
 		Advice: adviseVouching("no station was revoked without this origin"),
 	})
-	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), health.Warning{
+	unconfirmed := health.Warning{
 		Code: "archive-unconfirmed", Severity: health.Degraded,
 		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
 		Advice: adviseVouching("nothing was archived or decided without this folder"),
-	})
+	}
+	if r != nil && r.RestoredUnwatched() {
+		unconfirmed.Text = "This origin was restored or moved, and no keeper that answers has been on ever since it last ran. They may all have missed some files, so mirrors can copy, but not sync."
+		unconfirmed.Advice = "Start the keepers that were on last. Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."
+	}
+	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), unconfirmed)
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))
 	warnings.RaiseIf(!short && s.RefusedBytes > 0, health.Warning{

@@ -73,6 +73,9 @@ type Checkpoint struct {
 	UnknownAfter int64
 	// Closed says that the operator has closed the archive, so that Heads is all of it for good.
 	Closed bool
+	// Unwatched says that the run's disk was lost or restored, and that nobody who was up meanwhile has answered for that time.
+	// It is left out unless it is set.
+	Unwatched bool
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -80,7 +83,12 @@ type SignedCheckpoint []byte
 
 // Sign is for the origin, which brings the CBOR encoder that a browser does without.
 func (c Checkpoint) Sign(origin ed25519.PrivateKey, encode func(any) []byte) SignedCheckpoint {
-	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), encode(c))
+	body := encode(c)
+	if !c.Unwatched { // it is the last byte, and the first counts the fields
+		body = body[:len(body)-1]
+		body[0]--
+	}
+	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), body)
 }
 
 // Open checks the origin's signature.
@@ -91,11 +99,11 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	}
 	r := items(body)
 	fields := r.length()
-	if fields < 6 || fields > 10 {
+	if fields < 6 || fields > 11 {
 		return c, errors.New("the checkpoint is of a later version")
 	}
 	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
-	c.Machine, c.Paired, c.UnknownAfter, c.Closed = r.number(), r.flag(), r.integer(), r.flag()
+	c.Machine, c.Paired, c.UnknownAfter, c.Closed, c.Unwatched = r.number(), r.flag(), r.integer(), r.flag(), r.flag()
 	return c, nil
 }
 

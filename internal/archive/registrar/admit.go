@@ -35,6 +35,7 @@ var errDecisionsUnknown = errors.New("the origin has been restored or away, and 
 func (r *Registrar) Vouch() {
 	r.endDiskCheck()
 	r.endRecovery()
+	r.endUnwatched()
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
 	r.recallUnwritten(true)
@@ -94,7 +95,7 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 // DiskUnconfirmed reports whether the origin acts, has had time to hear its keepers, and may still lack what a later disk had.
 func (r *Registrar) DiskUnconfirmed() bool {
 	totals := r.Catalogue.Totals()
-	unwitnessed := r.grantsHeld.Load() && totals.Items > totals.Chunks // with no file there is nothing to mirror
+	unwitnessed := (r.grantsHeld.Load() || r.RestoredUnwatched()) && totals.Items > totals.Chunks // with no file there is nothing to mirror
 	return (r.Recovering() || unwitnessed || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 

@@ -23,6 +23,7 @@ import (
 type checkpointer struct {
 	node       *membership.Node
 	recovering *atomic.Bool
+	unwatched  *atomic.Bool
 	// knownUntil is the end of what the disk knew of at the start, in Unix nanoseconds.
 	knownUntil   int64
 	unknownAfter func() int64
@@ -41,8 +42,8 @@ const never = time.Duration(math.MinInt64 / 2)
 const beforeAll = 1
 
 // newCheckpointer signs nothing until begin.
-func newCheckpointer(node *membership.Node, recovering *atomic.Bool, paired bool) *checkpointer {
-	c := &checkpointer{node: node, recovering: recovering, began: node.Now(), covered: never, met: never}
+func newCheckpointer(node *membership.Node, recovering, unwatched *atomic.Bool, paired bool) *checkpointer {
+	c := &checkpointer{node: node, recovering: recovering, unwatched: unwatched, began: node.Now(), covered: never, met: never}
 	c.latest = catalogue.Checkpoint{
 		Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{},
 		LostDisk: recovering.Load(), Machine: binary.BigEndian.Uint64(node.Machine[:]), Paired: paired,
@@ -185,7 +186,7 @@ func (c *checkpointer) publish() {
 	unknownAfter, last := c.unknownAfter(), archived.LastHeads(c.node.Checkpoints.All())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.latest.UnknownAfter = unknownAfter
+	c.latest.UnknownAfter, c.latest.Unwatched = unknownAfter, c.unwatched.Load()
 	if last != nil { // another run has closed the archive
 		c.latest.Heads, c.latest.Closed = c.latest.Heads.Furthest(last), true
 	}

@@ -208,18 +208,28 @@ func (r *Registrar) diskCheckIsDue() bool {
 func (r *Registrar) countStayed(ctx context.Context) int {
 	c := &r.diskCheck
 	present, _ := r.View(nil)
-	asked := task.Sample(r.Env, placement.Only(present, func(k *placement.Keeper) bool { return c.hasRead(k.Key) }), maxRecovering)
+	read := placement.Only(present, func(k *placement.Keeper) bool { return c.hasRead(k.Key) })
+	// A tick allows for the roster's time being in whole seconds, and for the call.
+	// It must not let in a keeper that came after this start, which is node time zero.
+	return len(placement.Distinct(r.stayedSince(ctx, read, min(c.latest+r.Tick, 0))))
+}
+
+// stayedSince asks some of the keepers, and returns those that have gossiped ever since a node time.
+func (r *Registrar) stayedSince(ctx context.Context, keepers []*placement.Keeper, since time.Duration) []*placement.Keeper {
+	asked := task.Sample(r.Env, keepers, maxRecovering)
 	stayed, calls := make([]*placement.Keeper, len(asked)), task.NewGroup(ctx)
 	for i, k := range asked {
 		calls.Go(func() {
-			// A tick allows for the roster's time being in whole seconds, and for the call.
-			// It must not let in a keeper that came after this start, which is node time zero.
-			span, err := rpc.Gossiping.Call(ctx, r.Endpoint, rpc.To(k), rpc.None{})
-			if err == nil && r.Now()-span <= min(c.latest+r.Tick, 0) {
+			if r.hasGossipedSince(ctx, rpc.To(k), since) {
 				stayed[i] = k
 			}
 		})
 	}
 	calls.Wait()
-	return len(placement.Distinct(slices.DeleteFunc(stayed, func(k *placement.Keeper) bool { return k == nil })))
+	return slices.DeleteFunc(stayed, func(k *placement.Keeper) bool { return k == nil })
+}
+
+func (r *Registrar) hasGossipedSince(ctx context.Context, peer rpc.Contact, since time.Duration) bool {
+	span, err := rpc.Gossiping.Call(ctx, r.Endpoint, peer, rpc.None{})
+	return err == nil && r.Now()-span <= since
 }

@@ -70,6 +70,7 @@ type Registrar struct {
 	recovering   atomic.Bool // from that
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
+	unwatched    atomic.Bool // see unwatchedFile
 	unwritten    unwritten
 	duty         duty
 	partner      partner
@@ -102,6 +103,10 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.EndBlank = func() {}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
+	err = r.recallUnwatched()
+	if err != nil {
+		return nil, err
+	}
 	node.Freshness.Current, node.Freshness.Confirm = r.isCurrent, r.confirm
 	r.readings.wanted = make(chan struct{}, 1)
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
@@ -119,12 +124,12 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		r.Log.Warn("the chunks that wait at the other origin are not counted until it is heard", "err", err)
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
-	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
+	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
 	r.checkpointer.begin(r.unknownAfter)
-	r.grantsHeld.Store(holdsGrants(r.FS))
+	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
 	node.Added = r.unconfirmed.arrived
@@ -149,7 +154,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted)...)
+		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.seekWatcher)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

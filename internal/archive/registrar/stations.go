@@ -62,8 +62,9 @@ func forgetStations(origin disk.FS, which func(file string) bool) error {
 // who could tell. Only the stations that were authorised on it since are accepted.
 const grantsHeldFile = "grants-held"
 
-func holdsGrants(origin disk.FS) bool {
-	_, err := origin.Size(grantsHeldFile)
+// hasMark reports whether a file may exist.
+func hasMark(origin disk.FS, file string) bool {
+	_, err := origin.Size(file)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
