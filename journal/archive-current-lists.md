@@ -29,7 +29,8 @@ That doubt is now a field of the checkpoint, so keepers pass it on when the orig
 - **`ls` and `get` still exit with 0 on a dated list** that has what was asked for. Otherwise every command would fail for good on an archive whose operator never closed it.
 - **An origin that restarts before it has any keeper** confirms no list until its operator vouches for it once. Its disk could be a snapshot, which looks like the disk itself. Its lists are dated meanwhile, so they can still be fetched.
   That met everybody who stopped a new origin once. A file in the temporary folder now says that the broadcast has archived and revoked nothing, and spares the step. It is void after the computer restarts, since that could be a snapshot too.
-  It does not notice a copy of the folder that has run on another computer meanwhile.
+  It does not notice a copy of the folder that has run on another computer meanwhile, or a run that had another temporary folder.
+  Other users can write to that folder. At first they could keep the mark alive under a second name, so it is now emptied before it is removed. It does not count in a folder where they could move it.
 - **Closing is permanent.** A keeper that has the last checkpoint may never hear anything later, so a reopening would bring the bug back.
 - **WebDAV gets 503, and pages of links do not.** A peer cannot tell `rclone sync` from `rclone copy`. We considered adding a folder that always fails, since rclone deletes nothing after an error. It would still overwrite a correction.
   So `rclone copy --update` has a folder of its own, `/archive/copy/`. Without it, rclone could not fetch an unclosed archive whose origin is gone.
@@ -67,9 +68,27 @@ Now "current" means that the list has all that was archived before the question,
 | Ask the origin whether a kept search still holds | Built. It is one small call, or two during a show, at most 20 times a second. Downloads of listed files skip it. |
 
 The stricter judge at once found a false "current": an origin with a full disk archived a correction on new keepers, crashed, and forgot both.
-It now notes each such log's length in the name of an empty file. A restored disk has no such note. Asking the operator after every restore would close that case too, and is not built.
+It now notes each such log's length in the name of an empty file. A restored disk has no such note.
 
 The list of chunks is not checked again, since it changes each second. It is current only for the request that caused its search.
+
+## After a restore
+
+Three keepers went off, three new ones took a file, and then the origin was restored among the first three. All the keepers that it knew had answered, so it called its list current.
+No quorum of keepers helps, because an origin must go on archiving when all its earlier keepers have left.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the operator after every restore | Not built. Mirrors would stop until somebody came, even when the keepers saw the origin go and return. It would miss snapshots too. |
+| Trust a short gap since the last checkpoint | Not built. Seconds are enough to archive a file on new keepers. |
+| Call the list short, as for a copy that has heard no keeper | Not built. Copying would fail too. |
+| Need one peer that has gossiped ever since the last checkpoint, or else the operator | Built. That peer has heard of any new keeper, and the origin then reads all but two hosts. |
+
+The doubt is a flag in the checkpoint. Otherwise a second restore would count from the first restored run, which the keepers did see.
+
+Four cases stay open. A snapshot of the whole disk looks like a restart, and so does a backup that was off, and asking after every restart that no keeper saw would meet everybody who switches off for the night.
+Keepers that were cut off together cannot tell that from the origin's death. And the peer's time is compared with the checkpoint's by the origin's clock, so a clock that was set back lets in a peer that came later.
+Only the first has a test.
 
 ## One keeper's word
 
