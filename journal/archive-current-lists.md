@@ -85,6 +85,8 @@ No quorum of keepers helps, because an origin must go on archiving when all its 
 | Need one peer that has gossiped ever since the last checkpoint, or else the operator | Built. That peer has heard of any new keeper, and the origin then reads all but two hosts. |
 
 The doubt is a flag in the checkpoint. Otherwise a second restore would count from the first restored run, which the keepers did see.
+It is left out unless it is set. With that one byte in every checkpoint, the last viewer of `scenarios/recovery/random-3756.toml` took 17.7 s to come back, against a limit of 15 s.
+That schedule restores no origin, so it meets its limit only by chance of timing.
 
 Four cases stay open. A snapshot of the whole disk looks like a restart, and so does a backup that was off, and asking after every restart that no keeper saw would meet everybody who switches off for the night.
 Keepers that were cut off together cannot tell that from the origin's death. And the peer's time is compared with the checkpoint's by the origin's clock, so a clock that was set back lets in a peer that came later.

@@ -17,7 +17,7 @@ func TestACheckpointOpensAsItWasSigned(t *testing.T) {
 	_, origin, _ := ed25519.GenerateKey(nil)
 	rapid.Check(t, func(t *rapid.T) {
 		c := Checkpoint{Run: RunID(rapid.Uint64().Draw(t, "run")), Serial: rapid.Uint64().Draw(t, "serial"),
-			From: rapid.Int64().Draw(t, "from"), To: rapid.Int64().Draw(t, "to"), LostDisk: rapid.Bool().Draw(t, "lost disk")}
+			From: rapid.Int64().Draw(t, "from"), To: rapid.Int64().Draw(t, "to"), LostDisk: rapid.Bool().Draw(t, "lost disk"), Unwatched: rapid.Bool().Draw(t, "unwatched")}
 		if rapid.Bool().Draw(t, "has heads") {
 			c.Heads = rapid.MapOf(rapid.Uint64(), rapid.Uint32()).Draw(t, "heads")
 		}
