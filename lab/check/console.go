@@ -24,13 +24,14 @@ const (
 	Archived Figure = "archived"
 )
 
-// Unheard is how many people the origin says it has lost touch with. The counts that it shows at the same time may be too low by that many.
+// Unheard is how many people the origin says it has lost touch with. The counts that it shows at the same time may together be too low by that many.
 // It may include only people who have been there in the last unheardDelay.
 const Unheard Figure = "unheard"
 
 const unheardDelay = 20 * time.Second
 
 // Unanswered is how many browsers the origin says are calling it in vain. Its counts may lack those too.
+// Some of them may be counted all the same, but they cannot be more than everybody who is there.
 const Unanswered Figure = "unanswered"
 
 // NotKnown is the value of a figure that the origin says it does not know.
@@ -135,7 +136,7 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 	for _, origin := range cn.run.origins.peers {
 		cn.judgeOrigin(origin, r, viewers)
 	}
-	for _, name := range []Figure{Watching, Behind, Queue, Unheard, Archived} {
+	for _, name := range []Figure{Watching, Behind, Queue, Unheard, Unanswered, Archived} {
 		switch f := r.Figures[string(name)]; {
 		case f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported:
 			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
@@ -154,6 +155,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 		Unheard:  cn.peopleIn(origin, viewers, nil, stateLive, stateIdle, stateEnded, stateBehind, stateQueued, stateJoining),
 		Archived: cn.archivedItems(origin),
 	}
+	truths[Unanswered] = truths[Unheard]
 	var lying spans
 	for _, v := range viewers {
 		if len(v.lying) > 0 {
@@ -168,19 +170,20 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	for _, id := range cn.run.peers[origin] {
 		unheard, counted := peopleShown(cn.run.procs[id].readings)
 		for _, seen := range cn.run.procs[id].readings {
-			if seen.figure == StandingBy || seen.figure == Unanswered {
+			if seen.figure == StandingBy {
 				continue
 			}
 			recent := span{seen.at - figureDelay, seen.at + 1}
-			mayLack := unheard[seen.at]
-			switch {
-			case seen.figure == Archived:
-				mayLack = 0
-			case seen.figure == Unheard && seen.value > 0:
+			if seen.figure == Unheard && seen.value > 0 {
 				recent.from, seen.value = seen.at-unheardDelay, seen.value+counted[seen.at]
 			}
 			least, most := cn.during(truths[seen.figure], recent)
-			off := max(0, least-seen.value-mayLack-slack(least), seen.value-most-slack(most))
+			lacks := max(0, least-seen.value-slack(least))
+			if seen.figure != Archived {
+				excused := min(lacks, unheard[seen.at])
+				lacks, unheard[seen.at] = lacks-excused, unheard[seen.at]-excused
+			}
+			off := max(lacks, seen.value-most-slack(most))
 			switch {
 			case seen.value == NotKnown && outages[seen.figure].overlaps(recent):
 				continue
