@@ -15,6 +15,8 @@ const (
 	chokedLate = 2500 * time.Millisecond
 	// Earlier rests are forgotten once the line has carried the stream for recoveredAfter.
 	recoveredAfter = 30 * time.Second
+	// A line that was sound for that long is likely to recover, so its rests last at most one part in sagPart of the time since it gave up.
+	sagPart = 4
 )
 
 // restLengths are those of the first rests, and the last is that of all later ones. The first is short, because the parent may have been at fault.
@@ -25,6 +27,8 @@ type rest struct {
 	u     *Upstream
 	until unit.Instant // zero unless the viewer rests
 	taken int          // rests so far
+	// saggedAt is when the viewer last gave up a line that had been sound, or zero.
+	saggedAt unit.Instant
 	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
 	returnsTo wire.Intent
 }
@@ -44,7 +48,10 @@ func (r *rest) round(now unit.Instant) {
 		if u.player.Admitted() && r.taken == 0 {
 			r.returnsTo = wire.Rescue
 		}
-		r.until = now.Add(unit.Jitter(u.node.Rand, restLengths[min(r.taken, len(restLengths)-1)]))
+		if u.shortfall.carried >= recoveredAfter {
+			r.saggedAt = now
+		}
+		r.until = now.Add(unit.Jitter(u.node.Rand, r.length(now)))
 		r.taken++
 		u.shortfall.gaveUp()
 		u.leave(now)
@@ -55,6 +62,15 @@ func (r *rest) round(now unit.Instant) {
 	case u.shortfall.carried >= recoveredAfter:
 		r.taken = 0
 	}
+}
+
+// length returns how long the next rest lasts.
+func (r *rest) length(now unit.Instant) time.Duration {
+	length := restLengths[min(r.taken, len(restLengths)-1)]
+	if r.saggedAt == 0 {
+		return length
+	}
+	return min(length, max(restLengths[0], now.Sub(r.saggedAt)/sagPart))
 }
 
 // due reports whether the viewer is to give its place up. One that has played has more to lose than a joiner,
