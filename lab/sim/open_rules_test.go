@@ -39,10 +39,10 @@ func firstShowing(t *testing.T, generate func(uint64) *scenario.Scenario, schedu
 	return seen
 }
 
-// breachOf finds a violation of one kind.
-func breachOf(kind string) func(*report.Report) any {
+// breachOf finds a violation of one of the given kinds.
+func breachOf(kinds ...string) func(*report.Report) any {
 	return func(r *report.Report) any {
-		if i := slices.IndexFunc(r.Violations, func(v report.Violation) bool { return v.Kind == kind }); i >= 0 {
+		if i := slices.IndexFunc(r.Violations, func(v report.Violation) bool { return slices.Contains(kinds, v.Kind) }); i >= 0 {
 			return r.Violations[i]
 		}
 		return nil
@@ -70,7 +70,7 @@ func holdsIn(t *testing.T, kind string, schedules ...uint64) {
 }
 
 func TestNoChildIsSentAwayWithoutAPlace(t *testing.T) {
-	if seen := firstShowing(t, scenario.RandomBackup, 215, 50, breachOf(invariant.SentAway)); seen != nil {
+	if seen := firstShowing(t, scenario.RandomBackup, 215, 50, breachOf(invariant.SentAway, invariant.Overbooked, invariant.WrongOrder)); seen != nil {
 		t.Error(seen)
 	}
 }
