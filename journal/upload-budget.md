@@ -24,6 +24,8 @@ It played one chunk, so counted as admitted, and then moved from parent to paren
 
 The wrong guess was that one sender is evidence. A throttled relay with one child never cuts its rate, so its child sees what a slow line shows. Those viewers gave up good places in a shortage.
 A joiner has nothing to lose, so it still acts on one sender, but its first rest is only a second. Rests of 1, 4, 16 and 64 s made more tries in the first minute than 1, 10 and 120 s, for no gain.
+Those rests kept a viewer dark for 33 to 63 s after its line had been slow for 45 or 70 s. So a line that had carried the stream for 30 s rests at most a quarter of the time since it gave up.
+With 10 s in place of those 30, `slow-neighbours` missed its limits on two seeds of five. With 30 s it meets them on four of four.
 A try still takes a full slot for one to three seconds. A burst from a peer that is no parent would avoid that, and was not built.
 
 At full size the wide lines still lost 42 to 267 chunks of 210,000, where 21 are allowed. The guess was that the tries used up the servers' slots. It was wrong: there were 1,000 free.
