@@ -4,6 +4,7 @@ package director
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"umbra/internal/app/httpapi"
@@ -126,7 +127,10 @@ func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 	d.deciding.Unlock()
 	if err == nil {
 		d.cfg.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
+		var saving sync.WaitGroup
+		saving.Go(d.parts.SaveRecord) // only that says whether a --reopen came before this end
 		d.secure()
+		saving.Wait()
 	}
 	return err
 }

@@ -41,6 +41,8 @@ type Parts struct {
 	// Follow carries out the decisions that the origin itself deals with. No two calls overlap.
 	// It reports whether a --reopen has yet to prove old or new.
 	Follow func(peer.Status) (reopening bool)
+	// SaveRecord returns once the disk has taken or refused the origin's record, or has been given long enough.
+	SaveRecord func()
 }
 
 // Director has the operator's decisions as the node last reported them. It is safe for concurrent use.

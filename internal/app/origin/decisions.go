@@ -31,7 +31,7 @@ func (o *origin) loadDecisions() (err error) {
 }
 
 func (o *origin) attachDirector() error {
-	o.director.Attach(director.Parts{Peer: o.Peer, Archive: o.keep, Ingest: o.ingest, Follow: func(s peer.Status) bool {
+	o.director.Attach(director.Parts{Peer: o.Peer, Archive: o.keep, Ingest: o.ingest, SaveRecord: o.record.awaitWrite, Follow: func(s peer.Status) bool {
 		o.applying.Lock()
 		defer o.applying.Unlock()
 		o.applySecrets()

@@ -135,6 +135,14 @@ func (r *record) update(change func(*recordState)) (tried <-chan struct{}) {
 	return r.tried
 }
 
+// awaitWrite waits, for at most slowWrite, until the disk has taken or refused the present state.
+func (r *record) awaitWrite() {
+	select {
+	case <-r.update(func(*recordState) {}):
+	case <-time.After(slowWrite):
+	}
+}
+
 // run writes each change, and tries again until the disk takes it.
 func (r *record) run(ctx context.Context) error {
 	for {
