@@ -30,7 +30,9 @@ func (p *Peer) Rest(rest bool) {
 			}
 		case p.resting && node.Done():
 			p.viewer.Played, p.resting = node.(*pictures.Viewer).Played(), false
-			if p.node = p.newViewer(); p.mapped.IsValid() {
+			p.node = p.newViewer()
+			p.node.(*pictures.Viewer).SaveData(now, showing(node, now).SavesData)
+			if p.mapped.IsValid() {
 				p.node.Mapped(now, p.mapped)
 			}
 		}
@@ -47,10 +49,10 @@ func (p *Peer) Mapped(outside netip.AddrPort) {
 
 // SetMaxUpload changes a viewer's limit. Zero is none.
 func (p *Peer) SetMaxUpload(limit unit.Rate) {
-	p.DoViewer(func(node *tree.Viewer, now unit.Instant) {
+	p.Do(func(node tree.Node, now unit.Instant) {
 		if limit != p.viewer.MaxUpload {
 			p.viewer.MaxUpload = limit
-			node.SetMaxUpload(now, limit)
+			node.(*pictures.Viewer).SetMaxUpload(now, limit)
 		}
 	})
 }

@@ -18,11 +18,12 @@ const Unused playout.State = "unused"
 type screen struct {
 	full, small playout.Sink
 
-	shown      uint64 // the newest number, in either picture
-	fullShows  bool   // it was the full picture's
-	fullState  playout.State
-	smallState playout.State // as its node says
-	told       playout.State // as the small sink last heard
+	shown       uint64 // the newest number, in either picture
+	fullShows   bool   // it was the full picture's
+	smallPlayed bool   // the small picture has been on the screen
+	fullState   playout.State
+	smallState  playout.State // as its node says
+	told        playout.State // as the small sink last heard
 
 	// The small picture runs a second or two behind. So when the full one first comes, what it plays is held until
 	// the small one has got there, and the change skips nothing. Later a hold could make its word that it is live untrue.
@@ -36,6 +37,9 @@ type screen struct {
 func (s *screen) lacksFull() bool {
 	return s.fullState == playout.Queued || s.fullState == playout.Behind || !s.fullShows && s.told != Unused
 }
+
+// smallShows reports whether the newest second was the small picture's.
+func (s *screen) smallShows() bool { return s.smallPlayed && !s.fullShows }
 
 // advance ends a hold that has lasted too long, and returns when to call it next.
 func (s *screen) advance(now unit.Instant) unit.Instant {
@@ -143,7 +147,7 @@ func (s smallSink) Play(c *chunk.Chunk) {
 	}
 	s.tellSmall(s.smallState)
 	s.reportSmallGap(c.Seq)
-	s.shown, s.fullShows = c.Seq, false
+	s.shown, s.fullShows, s.smallPlayed = c.Seq, false, true
 	s.small.Play(c)
 	if s.held != nil && c.Seq+1 == s.heldFrom {
 		s.release()

@@ -29,6 +29,7 @@ type Viewer struct {
 
 	cfg      ViewerConfig
 	screen   screen
+	choice   choice
 	viewer   *tree.Viewer // the small node, or the last one
 	upload   unit.Rate    // that the small node was given
 	lookedAt unit.Instant
@@ -56,6 +57,18 @@ func (v *Viewer) AddEntries(addrs []netip.AddrPort) {
 	}
 }
 
+// SetMaxUpload changes Config.MaxUpload. A viewer that saves data stays under it, and relays nothing.
+func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
+	v.cfg.MaxUpload, v.config.MaxUpload = limit, limit
+	if v.saving() {
+		v.config.MaxUpload = min(cmp.Or(limit, tuning.WatchingUpload), tuning.WatchingUpload)
+	}
+	v.Full.SetMaxUpload(now, v.config.MaxUpload)
+	if v.small != nil {
+		v.viewer.SetMaxUpload(now, v.config.MaxUpload)
+	}
+}
+
 // Played returns the newest chunk that was played in either picture, perhaps by an earlier process.
 func (v *Viewer) Played() uint64 { return v.screen.shown }
 
@@ -68,6 +81,7 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	next := v.Full.Advance(now)
 	if now.Sub(v.lookedAt) >= tuning.QuickRound && v.cfg.Small != nil && !v.quitting {
 		v.lookedAt = now
+		v.choose(now)
 		v.joinOrLeave(now)
 	}
 	return min(next, v.advanceSmall(now), v.screen.advance(now))
@@ -80,7 +94,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 	}
 	spare := v.spareUpload()
 	upload := max(spare, tuning.WatchingUpload)
-	if offered && (spare >= tuning.LeastSmallUpload || !v.cfg.Keeper && v.screen.lacksFull()) {
+	if offered && (spare >= tuning.LeastSmallUpload && !v.saving() || v.wantsSmall(now)) {
 		v.neededAt = now
 	}
 	switch {

@@ -31,6 +31,7 @@ type rest struct {
 	saggedAt unit.Instant
 	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
 	returnsTo wire.Intent
+	forgone   bool // the user wants no place in this tree
 }
 
 func (r *rest) resting() bool { return r.until != 0 }
@@ -38,6 +39,9 @@ func (r *rest) resting() bool { return r.until != 0 }
 func (r *rest) round(now unit.Instant) {
 	u := r.u
 	switch {
+	case r.forgone:
+		r.until, r.returnsTo = now, wire.Join
+		r.withdraw(now)
 	case r.resting() && (now >= r.until || u.finder.active || u.parent.link != nil):
 		r.until = 0
 		if !u.finder.active && u.parent.link == nil {
@@ -54,14 +58,31 @@ func (r *rest) round(now unit.Instant) {
 		r.until = now.Add(unit.Jitter(u.node.Rand, r.length(now)))
 		r.taken++
 		u.shortfall.gaveUp()
-		u.leave(now)
-		u.standby.end(now)
-		if u.standby.link != nil {
-			u.node.Conns.Close(now, u.standby.link.Conn)
-		}
+		r.withdraw(now)
 	case u.shortfall.carried >= recoveredAfter:
 		r.taken = 0
 	}
+}
+
+// withdraw gives up the viewer's place, or its search for one.
+func (r *rest) withdraw(now unit.Instant) {
+	u := r.u
+	if u.parent.link != nil {
+		u.leave(now)
+	}
+	u.finder.end(now)
+	u.standby.end(now)
+	if u.standby.link != nil {
+		u.node.Conns.Close(now, u.standby.link.Conn)
+	}
+}
+
+// Forgo has the viewer rest from its next round on, for as long as its user wants.
+func (u *Upstream) Forgo(forgo bool) { u.rest.forgone = forgo }
+
+// LineIsSlow reports whether the viewer's line is thought too slow for the stream.
+func (u *Upstream) LineIsSlow(now unit.Instant) bool {
+	return u.shortfall.proven() || u.shortfall.suspect() || u.WaitCause(now) == ForDownload
 }
 
 // length returns how long the next rest lasts.

@@ -42,6 +42,8 @@ func (w *waiting) round(now unit.Instant) {
 // WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
+	case u.rest.forgone:
+		return ""
 	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
 		return ForDownload
 	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):

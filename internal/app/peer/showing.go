@@ -1,0 +1,20 @@
+package peer
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
+)
+
+// SaveData has a viewer relay nothing, and give the full picture up for the small one. False undoes that.
+func (p *Peer) SaveData(save bool) {
+	p.Do(func(node tree.Node, now unit.Instant) { node.(*pictures.Viewer).SaveData(now, save) })
+}
+
+// showing returns what is on a viewer's screen. It is zero for an origin.
+func showing(node tree.Node, now unit.Instant) pictures.Showing {
+	if viewer, ok := node.(*pictures.Viewer); ok {
+		return viewer.Showing(now)
+	}
+	return pictures.Showing{}
+}

@@ -1,0 +1,96 @@
+package pictures
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tuning"
+)
+
+// Reason says why a viewer is without the full picture. The values are those of /status.
+type Reason string
+
+// Reasons.
+const (
+	ForRoom    Reason = "room"        // it has not yet been given a place
+	SlowLine   Reason = "slow-line"   // its line cannot carry the full picture
+	LostPlace  Reason = "lost-place"  // it had the full picture, and is looking for another parent
+	SavingData Reason = "saving-data" // its user has chosen the small picture
+)
+
+// Showing says what is on a viewer's screen.
+type Showing struct {
+	// Picture is that of the newest second that was played. It is Full before the first.
+	Picture chunk.Picture
+	// State and Lag are those of that picture. Before the first second, they are the full picture's.
+	State playout.State
+	Lag   time.Duration
+	// Why is empty while Picture is Full.
+	Why Reason
+	// Offered says that the broadcast has a small picture.
+	Offered bool
+	// SavesData is the user's choice, which changes the picture only if a small one is offered.
+	SavesData bool
+}
+
+// saveAnywayAfter is how long a viewer that is to save data keeps the full picture while it waits for the small one.
+const saveAnywayAfter = 6 * time.Second
+
+// choice is what a Viewer keeps in order to choose its picture.
+type choice struct {
+	savingSince unit.Instant // zero unless the user wants to save data
+	forgoes     bool         // the full picture has been given up for that
+	forwent     bool         // and has not been shown since
+}
+
+// Showing returns what is on the screen, and why.
+func (v *Viewer) Showing(now unit.Instant) Showing {
+	s := Showing{State: v.screen.fullState, Lag: v.Full.Lag(now), Offered: v.Full.HearsOfSmall(), SavesData: v.saving()}
+	if v.screen.smallShows() {
+		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.told, v.viewer.Lag(now), v.reason(now)
+	}
+	return s
+}
+
+func (v *Viewer) reason(now unit.Instant) Reason {
+	switch {
+	case v.saving():
+		return SavingData
+	case v.Full.LineIsSlow(now):
+		return SlowLine
+	case v.screen.admitted && !v.choice.forwent:
+		return LostPlace
+	}
+	return ForRoom
+}
+
+// SaveData has the viewer relay nothing, and give the full picture up for the small one if there is one. False undoes that.
+func (v *Viewer) SaveData(now unit.Instant, save bool) {
+	if save == v.saving() {
+		return
+	}
+	v.choice.savingSince = 0
+	if save {
+		v.choice.savingSince = now
+	}
+	v.SetMaxUpload(now, v.cfg.MaxUpload)
+}
+
+func (v *Viewer) saving() bool { return v.choice.savingSince != 0 }
+
+// wantsSmall reports whether the viewer needs the small picture for its own screen.
+func (v *Viewer) wantsSmall(unit.Instant) bool {
+	return !v.cfg.Keeper && (v.saving() || v.screen.lacksFull())
+}
+
+// choose gives the full picture up for a user who saves data, once the small one can take over.
+func (v *Viewer) choose(now unit.Instant) {
+	c := &v.choice
+	ready := c.forgoes || v.screen.fullState != playout.Live || now.Sub(c.savingSince) >= saveAnywayAfter ||
+		v.small != nil && v.screen.smallState == playout.Live && now.Sub(c.savingSince) >= tuning.HandOverTime
+	c.forgoes = v.saving() && v.Full.HearsOfSmall() && ready
+	c.forwent = c.forgoes || c.forwent && !v.screen.fullShows
+	v.Full.Forgo(c.forgoes)
+}
