@@ -75,6 +75,7 @@ func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
 	}
 	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), Quality: d.drawCrowdQuality(c, rng)}
 	h.Kind, h.Family, h.NoUDP, h.NoHairpin = c.Kind, families[c.Family], !*c.UDP, c.NoHairpin
+	h.LAN = lans[c.LAN]
 	if hidden, symmetric := rng.Float64() < c.Unreachable, rng.Float64() < c.Symmetric; hidden && symmetric {
 		h.NAT = netmodel.SymmetricNAT
 	} else if hidden {

@@ -5,6 +5,7 @@
 package director
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -223,7 +224,7 @@ const bytesPerMB = 1e6
 func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
 	if crowd != nil {
-		p.Kind, p.KeepBytes, p.Steady = crowd.Kind, int64(crowd.KeepMB*bytesPerMB), crowd.Steady
+		p.Kind, p.KeepBytes, p.Steady = cmp.Or(h.Kind, crowd.Kind), int64(crowd.KeepMB*bytesPerMB), crowd.Steady
 	}
 	if p.Kind == scenario.Relay {
 		p.UploadMbps = h.UploadMbps / float64(*crowd.PerHost**crowd.PerLine)

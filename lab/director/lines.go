@@ -26,6 +26,9 @@ func (d *Director) addSeated(s *seating, number int) *host {
 	line, address := grownTo(&s.lines, number/perLine), grownTo(&s.addresses, number/perAddress)
 	spec := s.specs[number/perLine]
 	spec.InLink = s.inLink[number]
+	if share, place := s.crowd.Phones, float64(number); int(share*(place+1)) > int(share*place) { // they are spread evenly
+		spec.Kind = scenario.Phone
+	}
 	spec.Sharing = netmodel.Sharing{PerAddress: uint16(perAddress), PerLine: uint16(perLine), Member: uint16(number % perAddress)}
 	h := d.addSharingHost(spec, *line, *address)
 	*line, *address = h.line, h.address
@@ -100,3 +103,5 @@ func durations(r scenario.Range, unit time.Duration) [2]time.Duration {
 }
 
 var families = map[string]netmodel.Family{scenario.IPv4: netmodel.IPv4, scenario.IPv6: netmodel.IPv6, scenario.Dual: netmodel.Dual}
+
+var lans = map[string]netmodel.LAN{scenario.NoMulticast: netmodel.NoMulticast, scenario.KeptApart: netmodel.KeptApart}

@@ -11,12 +11,22 @@ const (
 	SymmetricNAT               // nothing unasked, with a new outer port for each peer
 )
 
+// LAN says what passes between the hosts of one line.
+type LAN uint8
+
+const (
+	OpenLAN     LAN = iota // everything
+	NoMulticast            // only datagrams to one host's address
+	KeptApart              // nothing, as on a guest Wi-Fi
+)
+
 // Access describes how a host is addressed.
 type Access struct {
 	Family Family
 	NAT    Filter
 	// NoHairpin says that the router does not turn round what is sent to its public IPv4 address from behind it.
 	NoHairpin bool
+	LAN       LAN
 	Sharing
 }
 
@@ -94,6 +104,7 @@ func (r *Router) In(now time.Duration, from, to Endpoint) (own Endpoint, ok bool
 	own.Port = to.Port
 	ok = r.Family.Reaches(to) && (to == own || to.IP == r.Public && !to.IsIPv6())
 	ok = ok && !(r.NoHairpin && r.Translated() && from.IP == r.Public && to.IP == r.Public && !to.IsIPv6())
+	ok = ok && !(r.LAN == KeptApart && (from.IsIPv6() || from.IsPrivate()) && r.OnLAN(from))
 	if table := r.tableFor(from); ok && table != nil {
 		own.Port, ok = table.In(now, from, to.Port)
 	}

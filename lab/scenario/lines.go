@@ -19,6 +19,7 @@ type Line struct {
 	PerLine    *int     `toml:"per_line"`
 	PerAddress *int     `toml:"per_address"`
 	NoHairpin  bool     `toml:"no_hairpin,omitempty"` // hosts at one public address cannot reach each other by it
+	LAN        string   `toml:"lan,omitempty"`
 	Shaper
 }
 
@@ -48,6 +49,13 @@ const (
 	Dual = "dual"
 )
 
+// What the local network of a shared line can be like. Left out, it is open.
+const (
+	OpenLAN     = "open"
+	NoMulticast = "no-multicast"
+	KeptApart   = "apart"
+)
+
 // DefaultMTU is Ethernet's, and the largest that a scenario can have.
 const DefaultMTU = 1500
 
@@ -71,6 +79,7 @@ func (l *Line) validate(p *problems, n Network) {
 	}
 	p.within("mtu", float64(*l.MTU), 68, DefaultMTU)
 	oneOf(p, "family", l.Family, IPv4, IPv6, Dual)
+	oneOf(p, "lan", cmp.Or(l.LAN, OpenLAN), OpenLAN, NoMulticast, KeptApart)
 	p.within("per_line", float64(*l.PerLine), 1, 250)
 	p.within("per_address", float64(*l.PerAddress), 1, 1000)
 	p.require(*l.PerAddress%max(*l.PerLine, 1) == 0, "per_address must be a multiple of per_line, because the hosts of a line share its address")

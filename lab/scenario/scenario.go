@@ -73,6 +73,7 @@ type Crowd struct {
 	Name         string  `toml:"name"`
 	Count        int     `toml:"count"`
 	Kind         Kind    `toml:"kind"`
+	Phones       float64 `toml:"phones,omitempty"`  // this share of the hosts on each line are phones, whatever the kind
 	InLink       int     `toml:"in_link,omitempty"` // the link names this many, the first to arrive, as entry peers
 	Arrive       Range   `toml:"arrive_s"`
 	Order        string  `toml:"order"`

@@ -117,6 +117,8 @@ func (s *Scenario) validate() error {
 func (c *Crowd) validate(p *problems) {
 	p.within("count", float64(c.Count), 0, maxViewers)
 	oneOf(p, "kind", c.Kind, Program, Relay, Browser, Phone)
+	p.within("phones", c.Phones, 0, 1)
+	p.require(c.Phones == 0 || c.InLink == 0 && c.KeepMB == 0 && !c.BesideOrigin, "phones goes with none of in_link, keep_mb and beside_origin")
 	p.within("in_link", float64(c.InLink), 0, float64(c.Count))
 	p.require(!c.Kind.InBrowser() || c.InLink == 0, "a %s has no address that a link could name: leave in_link out", c.Kind)
 	p.require(!c.Kind.InBrowser() || c.KeepMB == 0, "a %s cannot keep the archive: leave keep_mb out", c.Kind)
