@@ -79,12 +79,12 @@ func NewGateway(hub *Hub) *Gateway {
 
 // Run makes a segment of each chunk, until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
-	for at := (position{state: playout.Joining}); g.hub.wait(ctx, at) == nil; {
+	for at := beginning; g.hub.wait(ctx, at) == nil; {
 		e, _ := g.hub.read(&at)
 		old := g.current.Load()
 		next := *old
-		next.state, next.replaced = at.state, make(chan struct{})
-		if e.chunk != nil {
+		next.state, next.replaced = at.state[chunk.Full], make(chan struct{})
+		if e.chunk != nil && e.picture == chunk.Full {
 			g.add(&next, e.chunk)
 		}
 		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
@@ -184,7 +184,7 @@ func (v *gatewayView) whyRefused(current bool) string {
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	v := g.current.Load()
 	if len(v.files) == 0 {
-		unavailable(w, view{problem: v.problem, at: position{state: v.state}}.whyEmpty())
+		unavailable(w, whyEmpty(v.problem, v.state))
 		return
 	}
 	if reason := v.whyRefused(g.isCurrent()); reason != "" {

@@ -74,7 +74,7 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		limit = blockingWait
 	case len(view.files) == 0:
 		limit = firstWait
-	case view.at.state != playout.Live:
+	case view.at.playerState() != playout.Live:
 		// ffmpeg and mpv give up after 100 reloads with nothing new. Slow answers make that five minutes.
 		req.wanted = view.files.last().number + 1
 	}
@@ -87,9 +87,9 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	case !req.blocking && !req.forPage && view.wouldEndPlayer(r.UserAgent()):
 		h.holdPlayer(w, r, view)
 	case len(view.files) == 0:
-		unavailable(w, view.whyEmpty())
+		unavailable(w, whyEmpty(view.problem, view.at.playerState()))
 	case strict && !view.files.reaches(req.wanted) && !view.ended():
-		unavailable(w, fmt.Sprintf("Segment %d has not come. The viewer's state is %s.", req.wanted, view.at.state))
+		unavailable(w, fmt.Sprintf("Segment %d has not come. The viewer's state is %s.", req.wanted, view.at.playerState()))
 	default:
 		view.playlist(req.forPage).serve(w, r)
 	}

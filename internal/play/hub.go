@@ -30,6 +30,7 @@ var errClosed = errors.New("the viewer is shutting down")
 // event is one record of /played.
 type event struct {
 	kind     string // record.State, record.Gap or record.Chunk
+	picture  chunk.Picture
 	state    playout.State
 	from, to uint64 // the numbers that a gap or a chunk accounts for
 	chunk    *chunk.Chunk
@@ -45,13 +46,13 @@ type Hub struct {
 
 	mu      sync.Mutex
 	events  []event
-	oldest  position // before events[0]
-	newest  position // after the last event
-	first   uint64   // the first number ever accounted for
-	chunks  int      // in events
-	bytes   int      // in events
+	oldest  position               // before events[0]
+	newest  position               // after the last event
+	first   [chunk.Pictures]uint64 // the first number ever accounted for
+	chunks  int                    // in events
+	bytes   int                    // in events
 	status  Status
-	signed  unit.Instant // when the last chunk began, or zero if the stream has broken off since
+	signed  [chunk.Pictures]unit.Instant // when the last chunk began, or zero if the stream has broken off since
 	closed  bool
 	changed chan struct{} // closed at the next event; nil while nobody waits
 }
@@ -59,16 +60,29 @@ type Hub struct {
 // position is a place between two events, with what a reader there knows.
 type position struct {
 	index uint64 // how many events came before
-	state playout.State
-	next  uint64 // the number after the last one accounted for; zero before any
+	// The small picture's state is empty until the viewer first turns to it.
+	state [chunk.Pictures]playout.State
+	next  [chunk.Pictures]uint64 // the number after the last one accounted for; zero before any
+}
+
+// beginning is the position before the first event.
+var beginning = position{state: [chunk.Pictures]playout.State{chunk.Full: playout.Joining}}
+
+// playerState is the state of a player, which takes whichever picture comes.
+func (p position) playerState() playout.State {
+	small := p.state[chunk.Small]
+	if small == playout.Live || small == playout.SourceIdle || small == playout.Ended {
+		return small
+	}
+	return p.state[chunk.Full]
 }
 
 func (p *position) pass(e event) {
 	p.index++
 	if e.kind == record.State {
-		p.state = e.state
+		p.state[e.picture] = e.state
 	} else {
-		p.next = e.to + 1
+		p.next[e.picture] = e.to + 1
 	}
 }
 
@@ -86,8 +100,7 @@ type Status struct {
 
 // New returns a hub in the state "joining".
 func New() *Hub {
-	start := position{state: playout.Joining}
-	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: start, newest: start}
+	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: beginning, newest: beginning}
 	h.cache.hub, h.tsCache.hub, h.pageCache.hub = h, h, h
 	h.cache.mostInPlayer, h.tsCache.mostInPlayer = mostInHLSPlayer, mostInTSPlayer
 	return h
@@ -119,6 +132,23 @@ func (h *Hub) Chunk(c *chunk.Chunk) {
 	h.add(event{kind: record.Chunk, from: c.Seq, to: c.Seq, chunk: c})
 }
 
+// Small returns what takes the small picture, while that stands in for the full one.
+func (h *Hub) Small() playout.Sink { return smallSink{h} }
+
+type smallSink struct{ hub *Hub }
+
+func (s smallSink) State(state playout.State) {
+	s.hub.add(event{kind: record.State, picture: chunk.Small, state: state})
+}
+
+func (s smallSink) Gap(from, to uint64) {
+	s.hub.add(event{kind: record.Gap, picture: chunk.Small, from: from, to: to})
+}
+
+func (s smallSink) Play(c *chunk.Chunk) {
+	s.hub.add(event{kind: record.Chunk, picture: chunk.Small, from: c.Seq, to: c.Seq, chunk: c})
+}
+
 // Close ends every response once it has sent what was played.
 func (h *Hub) Close() {
 	h.mu.Lock()
@@ -139,26 +169,30 @@ func (h *Hub) Status() Status {
 func (h *Hub) add(e event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	signed := &h.signed[e.picture]
 	switch e.kind {
 	case record.State:
-		if e.state == h.newest.state {
+		if e.state == h.newest.state[e.picture] {
 			return
-		} else if e.state == playout.SourceIdle {
-			h.signed = 0
+		} else if e.state != playout.Live && e.state != playout.Behind {
+			*signed = 0
 		}
 	case record.Gap:
-		h.signed = 0
-		h.status.Gaps++
-		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
+		*signed = 0
+		if e.picture == chunk.Full {
+			h.status.Gaps++
+			h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
+		}
 	case record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
-		if h.status.ChunkIntervalS = 0; h.signed != 0 {
-			h.status.ChunkIntervalS = e.chunk.Time.Sub(h.signed).Seconds()
+		h.status.ChunkIntervalS = 0
+		if *signed != 0 {
+			h.status.ChunkIntervalS = e.chunk.Time.Sub(*signed).Seconds()
 		}
-		h.signed = e.chunk.Time
+		*signed = e.chunk.Time
 	}
-	if h.newest.next == 0 {
-		h.first = e.from
+	if h.newest.next[e.picture] == 0 {
+		h.first[e.picture] = e.from
 	}
 	e.at = time.Now()
 	h.events = append(h.events, e)
@@ -189,20 +223,23 @@ func (h *Hub) now() position {
 }
 
 // read returns the event at p and moves p past it. In place of events that the hub has let go, it
-// returns the state that they left and a gap that covers their numbers. It reports false if p is
+// returns for each picture the state that they left and a gap that covers their numbers. It reports false if p is
 // the newest position.
 func (h *Hub) read(p *position) (event, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if p.index < h.oldest.index {
-		if p.state != h.oldest.state {
-			p.state = h.oldest.state
-			return event{kind: record.State, state: p.state}, true
+		for picture := range chunk.Pictures {
+			if state := h.oldest.state[picture]; p.state[picture] != state {
+				p.state[picture] = state
+				return event{kind: record.State, picture: picture, state: state}, true
+			}
+			if from, next := max(p.next[picture], h.first[picture]), h.oldest.next[picture]; from < next {
+				p.next[picture] = next
+				return event{kind: record.Gap, picture: picture, from: from, to: next - 1}, true
+			}
 		}
-		from := max(p.next, h.first)
-		if *p = h.oldest; from < p.next {
-			return event{kind: record.Gap, from: from, to: p.next - 1}, true
-		}
+		*p = h.oldest
 	}
 	if p.index == h.newest.index {
 		return event{}, false

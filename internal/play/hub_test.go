@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 	"time"
 
@@ -89,6 +90,34 @@ one
 	}
 	if status := s.Status(); status.Gaps != 1 || status.LastGapFrom != 41 || status.LastGapTo != 42 {
 		t.Errorf("status %+v", status)
+	}
+}
+
+func TestPlayedGivesTheSmallPictureOnlyIfAsked(t *testing.T) {
+	s := serve(t)
+	s.Small().State(playout.Joining)
+	plain, all := s.open("/played"), s.open("/played?pictures=all")
+	s.get("/played?pictures=tiny", http.StatusBadRequest)
+	s.Chunk(chunkOf(40, nil))
+	s.Small().State(playout.Live)
+	s.Small().Gap(41, 41)
+	s.Small().Play(chunkOf(42, nil))
+	s.Gap(41, 42)
+	s.Chunk(chunkOf(43, nil))
+	s.Close()
+	both := `{"event":"state","state":"live","picture":"full"}
+{"event":"state","state":"joining","picture":"small"}
+{"event":"chunk","seq":40,"size":0,"picture":"full","run":"0000000000000000"}
+{"event":"state","state":"live","picture":"small"}
+{"event":"gap","from":41,"to":41,"picture":"small"}
+{"event":"chunk","seq":42,"size":0,"picture":"small","run":"0000000000000000"}
+{"event":"gap","from":41,"to":42,"picture":"full"}
+{"event":"chunk","seq":43,"size":0,"picture":"full","run":"0000000000000000"}
+`
+	for resp, want := range map[*http.Response]string{all: both, plain: regexp.MustCompile(`.*"small".*\n`).ReplaceAllString(both, "")} {
+		if got, err := io.ReadAll(resp.Body); err != nil || string(got) != want {
+			t.Errorf("%v gave %v:\n%s", resp.Request.URL, err, got)
+		}
 	}
 }
 

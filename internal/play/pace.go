@@ -45,7 +45,7 @@ func (p *readerPace) recordsFor(e event, now time.Time) (records []event) {
 		state = playout.Behind
 	}
 	if state != p.told {
-		p.told, records = state, append(records, event{kind: record.State, state: state})
+		p.told, records = state, append(records, event{kind: record.State, picture: e.picture, state: state})
 	}
 	if e.kind != record.State {
 		records = append(records, e)

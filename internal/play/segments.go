@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/stream/chunk"
+	"umbra/internal/play/mixer"
+	"umbra/internal/play/record"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 )
@@ -36,7 +37,8 @@ type segmentCache struct {
 	current  view
 	rejoin   rejoin
 	delay    playerDelay
-	splicer  media.Splicer
+	chooser  mixer.Chooser
+	splicer  mixer.Splicer
 	last     *segment
 	lastFile *liveFile
 }
@@ -51,7 +53,7 @@ type view struct {
 	problem  error      // why the last chunk could not be parsed
 }
 
-func (v view) ended() bool { return v.at.state == playout.Ended }
+func (v view) ended() bool { return v.at.playerState() == playout.Ended }
 
 // view brings the cache up to date. The result is the caller's to keep.
 func (r *segmentCache) view() view {
@@ -67,21 +69,36 @@ func (r *segmentCache) view() view {
 			r.current.segments, r.current.files, r.current.lapsed = nil, nil, r.current.lapsed.with(r.current.files)
 			r.delay = playerDelay{}
 		}
-		if !r.rejoin.passesOver(e) && e.chunk != nil {
-			r.add(e.chunk, e.at)
-		}
-		if state := r.current.at.state; r.last != nil && (state == playout.Behind || state == playout.SourceIdle) {
+		r.take(e)
+		if state := r.current.at.playerState(); r.last != nil && (state == playout.Behind || state == playout.SourceIdle) {
 			r.current.halted = r.last.number + 1
 		}
 	}
 }
 
-func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
+func (r *segmentCache) take(e event) {
+	var picks []mixer.Pick
+	switch e.kind {
+	case record.State:
+		picks = r.chooser.State(e.picture, e.state)
+	case record.Gap:
+		r.rejoin.passesOver(e)
+	case record.Chunk:
+		picks = r.chooser.Chunk(e.picture, e.chunk)
+	}
+	for _, pick := range picks {
+		if !r.rejoin.passesOver(event{kind: record.Chunk, picture: pick.Picture, chunk: pick.Chunk, at: e.at}) {
+			r.add(pick, e.at)
+		}
+	}
+}
+
+func (r *segmentCache) add(c mixer.Pick, came time.Time) {
 	content, err := media.Parse(c.Bytes())
 	if r.current.problem = err; err != nil {
 		return
 	}
-	spliced := r.splice(c.Seq, content, came)
+	spliced := r.splice(c, content, came)
 	if spliced == nil {
 		return
 	}
@@ -106,9 +123,9 @@ func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
 }
 
 // splice returns nil for a chunk that players cannot decode, or would show too late.
-func (r *segmentCache) splice(seq uint64, c media.Content, came time.Time) *media.Segment {
+func (r *segmentCache) splice(pick mixer.Pick, c media.Content, came time.Time) *media.Segment {
 	splicer := r.splicer
-	seg := splicer.Add(seq, c)
+	seg := splicer.Add(pick.Picture, pick.Seq, c)
 	r.delay.note(c, came)
 	if seg == nil || r.mostInPlayer > 0 && !r.delay.admits(seg, r.mostInPlayer) {
 		return nil
@@ -148,12 +165,12 @@ func (v view) find(number uint64) *segment {
 }
 
 // whyEmpty explains a view with no segments to a person.
-func (v view) whyEmpty() string {
+func whyEmpty(problem error, state playout.State) string {
 	switch {
-	case errors.Is(v.problem, media.ErrNotMedia):
+	case errors.Is(problem, media.ErrNotMedia):
 		return "This broadcast carries no video. Its chunks are at /played."
-	case v.problem != nil:
-		return "The video cannot be played: " + v.problem.Error()
+	case problem != nil:
+		return "The video cannot be played: " + problem.Error()
 	}
-	return "There is no picture yet. The viewer's state is " + string(v.at.state) + "."
+	return "There is no picture yet. The viewer's state is " + string(state) + "."
 }

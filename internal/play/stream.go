@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"umbra/internal/play/record"
@@ -48,19 +49,37 @@ func (s *stream) send(write func() error) error {
 	return s.control.Flush()
 }
 
+// servePlayed gives the full picture's records, and with pictures=all the small one's among them.
 func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
+	asked := strings.ToLower(r.URL.Query().Get("pictures"))
+	if asked != "" && asked != "full" && asked != "all" {
+		http.Error(w, "pictures must be full or all.", http.StatusBadRequest)
+		return
+	}
 	out, at := newStream(w, "application/octet-stream"), h.now()
 	if r.Method == http.MethodHead {
 		return
 	}
-	var pace readerPace
-	for e := (event{kind: record.State, state: at.state}); ; e, _ = h.read(&at) {
-		for _, next := range pace.recordsFor(e, time.Now()) {
-			if out.send(func() error { return next.write(out) }) != nil {
-				return
+	var paces [chunk.Pictures]readerPace
+	send := func(e event) error {
+		if e.picture != chunk.Full && asked != "all" {
+			return nil
+		}
+		for _, next := range paces[e.picture].recordsFor(e, time.Now()) {
+			if err := out.send(func() error { return next.write(out) }); err != nil {
+				return err
 			}
 		}
-		if h.wait(r.Context(), at) != nil {
+		return nil
+	}
+	for picture := range chunk.Pictures {
+		if send(event{kind: record.State, picture: picture, state: at.state[picture]}) != nil {
+			return
+		}
+	}
+	for h.wait(r.Context(), at) == nil {
+		e, ok := h.read(&at)
+		if ok && send(e) != nil {
 			return
 		}
 	}
@@ -69,11 +88,11 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 func (e event) write(w io.Writer) error {
 	switch e.kind {
 	case record.State:
-		return record.WriteState(w, chunk.Full, string(e.state))
+		return record.WriteState(w, e.picture, string(e.state))
 	case record.Gap:
-		return record.WriteGap(w, chunk.Full, e.from, e.to)
+		return record.WriteGap(w, e.picture, e.from, e.to)
 	case record.Chunk:
-		return record.WriteChunk(w, chunk.Full, e.chunk.Run, e.from, e.chunk.Parts...)
+		return record.WriteChunk(w, e.picture, e.chunk.Run, e.from, e.chunk.Parts...)
 	}
 	return nil
 }

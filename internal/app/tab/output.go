@@ -42,8 +42,8 @@ func (o *output) Play(c *chunk.Chunk) {
 }
 
 // show sends a verified chunk's video. The page notices by itself if chunks come and no picture does.
-func (o *output) show(seq uint64, signed unit.Instant, chunk []byte) {
-	if seg, _ := o.feed.Add(seq, chunk); seg != nil {
+func (o *output) show(seq uint64, signed unit.Instant, data []byte) {
+	if seg, _ := o.feed.Add(chunk.Full, seq, data); seg != nil {
 		post("segment", object{
 			"type": seg.Type, "startS": seg.Start.Duration().Seconds(), "endS": seg.End.Duration().Seconds(), "timeMs": milliseconds(signed),
 		}, seg.Bytes)

@@ -34,7 +34,7 @@ type output struct {
 	health  *health.Set
 }
 
-// played is the last chunk played. A restarted viewer refuses lower numbers. It shows
+// played is the last chunk played, in either picture. A restarted viewer refuses lower numbers. It shows
 // the proof to an origin that has lost its record, which then skips past that number.
 type played struct {
 	Seq   uint64 `json:"seq"`
@@ -98,9 +98,26 @@ func (o *output) Gap(from, to uint64) { o.events <- func() { o.hub.Gap(from, to)
 
 func (o *output) Play(c *chunk.Chunk) {
 	o.events <- func() {
-		o.note(played{Seq: c.Seq, Proof: c.Proof[:]})
+		o.note(played{Seq: max(c.Seq, o.last.Seq), Proof: c.Proof[:]})
 		o.hub.Chunk(c)
 		o.keep(c)
+	}
+}
+
+// smallOutput is the same for the small picture, which is not archived.
+type smallOutput struct{ *output }
+
+func (o smallOutput) State(s playout.State) { o.events <- func() { o.hub.Small().State(s) } }
+
+func (o smallOutput) Gap(from, to uint64) { o.events <- func() { o.hub.Small().Gap(from, to) } }
+
+// Play leaves the saved proof as it is, since an origin takes only the full picture's.
+func (o smallOutput) Play(c *chunk.Chunk) {
+	o.events <- func() {
+		now := o.last
+		now.Seq = max(c.Seq, now.Seq)
+		o.note(now)
+		o.hub.Small().Play(c)
 	}
 }
 

@@ -118,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
-		Sink: out,
+		Sink: out, SmallSink: smallOutput{out},
 		Stream: func(channel io.ReadWriteCloser, from netip.AddrPort) {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},

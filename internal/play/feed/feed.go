@@ -4,6 +4,8 @@ package feed
 import (
 	"fmt"
 
+	"umbra/internal/play/mixer"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
@@ -18,18 +20,18 @@ type Segment struct {
 
 // Feed serves one decoder from its start. The zero value is ready.
 type Feed struct {
-	splicer  media.Splicer
+	splicer  mixer.Splicer
 	settings media.Settings
 	count    uint32
 }
 
 // Add returns the segment of chunk seq, or nil if the decoder must wait for a keyframe. Numbers must rise.
-func (f *Feed) Add(seq uint64, chunk []byte) (*Segment, error) {
-	content, err := media.Parse(chunk)
+func (f *Feed) Add(picture chunk.Picture, seq uint64, data []byte) (*Segment, error) {
+	content, err := media.Parse(data)
 	if err != nil {
 		return nil, err
 	}
-	spliced := f.splicer.Add(seq, content)
+	spliced := f.splicer.Add(picture, seq, content)
 	if spliced == nil {
 		return nil, nil
 	}

@@ -7,12 +7,13 @@ import (
 
 	"umbra/internal/app/demo/clip"
 	"umbra/internal/play/feed"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media/mediatest"
 )
 
 func TestAFeedStartsWithSettingsAndHasNoHoles(t *testing.T) {
 	var f feed.Feed
-	if _, err := f.Add(1, []byte("opaque")); err == nil {
+	if _, err := f.Add(chunk.Full, 1, []byte("opaque")); err == nil {
 		t.Error("bytes that are no video were taken")
 	}
 	seconds, err := clip.Seconds()
@@ -24,7 +25,7 @@ func TestAFeedStartsWithSettingsAndHasNoHoles(t *testing.T) {
 		if i == 3 {
 			continue // a gap
 		}
-		seg, err := f.Add(uint64(10+i), mediatest.Chunk(t, content))
+		seg, err := f.Add(chunk.Full, uint64(10+i), mediatest.Chunk(t, content))
 		if err != nil || seg == nil {
 			t.Fatalf("chunk %d: %v", i, err)
 		}

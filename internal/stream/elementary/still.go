@@ -8,7 +8,7 @@ import (
 	"umbra/internal/stream/media"
 )
 
-// Still makes pictures of about 20 bytes that repeat one IDR frame. It needs no decoder, since each only says that nothing has changed.
+// Still makes pictures of about 20 bytes that repeat one frame. It needs no decoder, since each only says that nothing has changed.
 type Still struct {
 	last Slice
 }
@@ -18,6 +18,32 @@ func NewStill(keyframe media.Frame) (Still, bool) {
 	first, ok := new(ParameterSets).firstSlice(unitsOf(keyframe))
 	return Still{first}, ok && first.IDR
 }
+
+// StillAfter returns the Still that follows some pictures, which may lie anywhere after the keyframe, and repeats the last that others refer to.
+func StillAfter(keyframe media.Frame, pictures []media.Frame) (still Still, ok bool) {
+	var sets ParameterSets
+	sets.AddAll(unitsOf(keyframe))
+	var shown media.Ticks
+	var order uint32 // of the picture that is shown last
+	for _, f := range pictures {
+		units := unitsOf(f)
+		slice, usable := sets.firstSlice(units)
+		if !usable {
+			return Still{}, false
+		}
+		if f.DTS+f.Delay >= shown {
+			shown, order = f.DTS+f.Delay, slice.Order
+		}
+		if slices.ContainsFunc(units, isReference) {
+			still.last, ok = slice, true
+		}
+	}
+	still.last.Order = order
+	return still, ok
+}
+
+// isReference reports whether a unit is a slice that later pictures may refer to.
+func isReference(unit []byte) bool { return IsSlice(unit) && unit[0]&0x60 != 0 }
 
 // Next returns the data of the next picture.
 func (s *Still) Next() []byte {

@@ -115,11 +115,22 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 	if follows {
 		seg.Hole = first - sp.end
 	}
+	return sp.accept(seq, lineage, seg, c.Audio)
+}
+
+// Continue is Add for pictures that the caller has made to follow the last segment's, whatever is missing between the chunks.
+func (sp *Splicer) Continue(seq uint64, c Content) *Segment {
+	sp.shift = sp.nextStart(c) - c.Video[0].DTS
+	return sp.accept(seq, sp.lineage.After(c.Video...), &Segment{Video: Shifted(c.Video, sp.shift)}, c.Audio)
+}
+
+// accept completes a segment that has its pictures, and goes on from it.
+func (sp *Splicer) accept(seq uint64, lineage Lineage, seg *Segment, sound []Frame) *Segment {
 	sp.started, sp.seq, sp.lineage = true, seq, lineage
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	sp.shownEnd = max(sp.shownEnd, seg.shownEnd())
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
-	seg.Audio = sp.sound.add(Shifted(c.Audio, sp.shift), seg.soundDue(sp.source.Audio))
+	seg.Audio = sp.sound.add(Shifted(sound, sp.shift), seg.soundDue(sp.source.Audio))
 	return seg
 }
 
@@ -130,10 +141,15 @@ func withoutLeading(video []Frame) []Frame {
 	return slices.DeleteFunc(slices.Clone(video), func(f Frame) bool { return f.DTS+f.Delay < shown && !hasIDRSlice(video[0]) })
 }
 
-// resume puts c right after what came before, in both decoding and showing order.
+// nextStart is when c begins if it comes right after what came before, in both decoding and showing order.
+func (sp *Splicer) nextStart(c Content) Ticks {
+	return max(sp.end, sp.shownEnd-c.Video[0].Delay, spliceStart)
+}
+
+// resume begins anew at a keyframe chunk.
 func (sp *Splicer) resume(c Content) {
 	sp.source = *c.Settings
-	start := max(sp.end, sp.shownEnd-c.Video[0].Delay, spliceStart)
+	start := sp.nextStart(c)
 	sp.shift = start - c.Video[0].DTS
 	switch {
 	case !sp.started:

@@ -1,0 +1,48 @@
+package mixer
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+)
+
+// In a script, s3 is the small picture's chunk 3, f3 the full one's, and F3 has a keyframe. A word is the small picture's state.
+func TestEachSecondIsPickedOnce(t *testing.T) {
+	for name, c := range map[string]struct{ script, want string }{
+		"down":                           {"F1 f2 live s2 s3 s4", "f1 f2 s3 s4"},
+		"up at a keyframe":               {"live s1 f2 s2 f3 s3 F4 f5 s4", "s1 s2 s3 f4 f5"},
+		"up when the small one is there": {"live s1 F4 s2 f5 s3 f6", "s1 s2 s3 f4 f5 f6"},
+		"a keyframe that has been shown": {"live s1 s2 F2 f3 s3 F4", "s1 s2 s3 f4"},
+		"the small one stands still":     {"live s1 F4 f5 f6 s2", "s1 f4 f5 f6"},
+		"the small one is in trouble":    {"live s1 F4 behind", "s1 f4"},
+		"the small one has a gap":        {"live s1 F4 s4 f5", "s1 f4 f5"},
+		"the full one stops again":       {"live s1 F4 s5 s6", "s1 f4 s5 s6"},
+	} {
+		var chooser Chooser
+		var got []string
+		for _, word := range strings.Fields(c.script) {
+			var picks []Pick
+			seq, err := strconv.ParseUint(word[1:], 10, 64)
+			switch {
+			case err != nil:
+				picks = chooser.State(chunk.Small, playout.State(word))
+			case word[0] == 's':
+				picks = chooser.Chunk(chunk.Small, &chunk.Chunk{Header: chunk.Header{Seq: seq}})
+			case word[0] == 'F':
+				picks = chooser.Chunk(chunk.Full, &chunk.Chunk{Header: chunk.Header{Seq: seq, Flags: chunk.Keyframe}})
+			default:
+				picks = chooser.Chunk(chunk.Full, &chunk.Chunk{Header: chunk.Header{Seq: seq}})
+			}
+			for _, p := range picks {
+				got = append(got, fmt.Sprintf("%.1s%d", p.Picture, p.Seq))
+			}
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: picked %v, want %s", name, got, c.want)
+		}
+	}
+}

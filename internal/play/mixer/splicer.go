@@ -1,0 +1,59 @@
+package mixer
+
+import (
+	"bytes"
+	"slices"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/elementary"
+	"umbra/internal/stream/media"
+)
+
+// Splicer is a media.Splicer for a Chooser's picks.
+//
+// A thinned small picture has a keyframe only every few seconds, and that may be one which the full picture has shown.
+// So after a change down, the last full picture is held until a newer keyframe comes, and the sound goes on meanwhile.
+//
+// The zero value is ready, and a copy goes on by itself.
+type Splicer struct {
+	splicer  media.Splicer
+	decoding chunk.Picture // whose keyframe the decoder had last
+	keyframe media.Frame
+	last     []media.Frame // the last segment's pictures
+	stretch  uint32        // and its count of breaks
+}
+
+// Add returns the chunk's segment, or nil if a decoder must wait for a keyframe.
+func (s *Splicer) Add(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
+	seg := s.hold(picture, seq, c)
+	if seg == nil && (picture == s.decoding || c.Settings != nil) {
+		seg = s.splicer.Add(seq, c)
+	}
+	if seg == nil {
+		return nil
+	}
+	if seg.Keyframe() {
+		s.decoding, s.keyframe = picture, seg.Video[0]
+	}
+	s.last, s.stretch = seg.Video, c.Stretch
+	return seg
+}
+
+// hold returns a segment that repeats the last full picture, if the chunk is a small one with no newer picture to start at.
+func (s *Splicer) hold(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
+	if picture != chunk.Small || s.decoding != chunk.Full || s.last == nil || c.Stretch != s.stretch {
+		return nil
+	}
+	if c.Settings != nil && !bytes.Equal(c.Video[0].Data, s.keyframe.Data) {
+		return nil
+	}
+	still, ok := elementary.StillAfter(s.keyframe, s.last)
+	if !ok {
+		return nil
+	}
+	c.Video = slices.Clone(c.Video)
+	for i := range c.Video {
+		c.Video[i].IDR, c.Video[i].Data = false, still.Next()
+	}
+	return s.splicer.Continue(seq, c)
+}
