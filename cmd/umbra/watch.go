@@ -18,8 +18,13 @@ func newWatchCommand() *cobra.Command {
 		Example: "  umbra watch umbra://KEY@eclipse.example.org:7400 --max-upload 10Mbps --open",
 	}
 	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, a free port")
+	saveData := cmd.Flags().Bool("save-data", false, "take only the small picture, and relay nothing")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return run(args, viewer.Config{}, func(r daemon.Ready) greeting {
+		var cfg viewer.Config
+		if cmd.Flags().Changed("save-data") {
+			cfg.SaveData = saveData
+		}
+		return run(args, cfg, func(r daemon.Ready) greeting {
 			own := httpapi.OwnerURL(r.HTTP, r.Token)
 			return greeting{own, [][2]string{{"Player", r.HTTP}, {"With settings (secret)", own}, {"VLC or mpv", r.HTTP + "/live.ts"}, {"On other computers", r.SharedHTTP}}}
 		})

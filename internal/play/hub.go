@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/base/unit"
+	"umbra/internal/play/mixer"
 	"umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
@@ -37,6 +37,17 @@ type event struct {
 	at       time.Time // when the hub got it
 }
 
+// passTo returns what a player should get after the event.
+func (e event) passTo(chooser *mixer.Chooser) []mixer.Pick {
+	switch e.kind {
+	case record.State:
+		return chooser.State(e.picture, e.state)
+	case record.Chunk:
+		return chooser.Chunk(e.picture, e.chunk)
+	}
+	return nil
+}
+
 // Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
 // use, and State, Gap and Chunk never wait for a client.
 type Hub struct {
@@ -52,7 +63,7 @@ type Hub struct {
 	chunks  int                    // in events
 	bytes   int                    // in events
 	status  Status
-	signed  [chunk.Pictures]unit.Instant // when the last chunk began, or zero if the stream has broken off since
+	chooser mixer.Chooser // for its figures. Each segmentCache has one of its own.
 	closed  bool
 	changed chan struct{} // closed at the next event; nil while nobody waits
 }
@@ -88,6 +99,10 @@ func (p *position) pass(e event) {
 
 // Status is the player's part of /status.
 type Status struct {
+	// Chunks counts the seconds that players got, in either picture, and Skips the times that some were missing from both.
+	Chunks int `json:"chunks"`
+	Skips  int `json:"skips"`
+	// The gaps are those of the full picture.
 	Gaps        uint64 `json:"gaps"`
 	LastGapFrom uint64 `json:"last_gap_from"`
 	LastGapTo   uint64 `json:"last_gap_to"`
@@ -162,6 +177,7 @@ func (h *Hub) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	status := h.status
+	status.Chunks, status.Skips, status.ChunkIntervalS = h.chooser.Chunks, h.chooser.Skips, h.chooser.Interval.Seconds()
 	status.Streams = len(h.streams)
 	return status
 }
@@ -169,28 +185,16 @@ func (h *Hub) Status() Status {
 func (h *Hub) add(e event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	signed := &h.signed[e.picture]
-	switch e.kind {
-	case record.State:
-		if e.state == h.newest.state[e.picture] {
-			return
-		} else if e.state != playout.Live && e.state != playout.Behind {
-			*signed = 0
-		}
-	case record.Gap:
-		*signed = 0
-		if e.picture == chunk.Full {
-			h.status.Gaps++
-			h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
-		}
-	case record.Chunk:
+	switch {
+	case e.kind == record.State && e.state == h.newest.state[e.picture]:
+		return
+	case e.kind == record.Gap && e.picture == chunk.Full:
+		h.status.Gaps++
+		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
+	case e.kind == record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
-		h.status.ChunkIntervalS = 0
-		if *signed != 0 {
-			h.status.ChunkIntervalS = e.chunk.Time.Sub(*signed).Seconds()
-		}
-		*signed = e.chunk.Time
 	}
+	e.passTo(&h.chooser)
 	if h.newest.next[e.picture] == 0 {
 		h.first[e.picture] = e.from
 	}

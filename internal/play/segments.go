@@ -77,16 +77,10 @@ func (r *segmentCache) view() view {
 }
 
 func (r *segmentCache) take(e event) {
-	var picks []mixer.Pick
-	switch e.kind {
-	case record.State:
-		picks = r.chooser.State(e.picture, e.state)
-	case record.Gap:
+	if e.kind == record.Gap {
 		r.rejoin.passesOver(e)
-	case record.Chunk:
-		picks = r.chooser.Chunk(e.picture, e.chunk)
 	}
-	for _, pick := range picks {
+	for _, pick := range e.passTo(&r.chooser) {
 		if !r.rejoin.passesOver(event{kind: record.Chunk, picture: pick.Picture, chunk: pick.Chunk, at: e.at}) {
 			r.add(pick, e.at)
 		}

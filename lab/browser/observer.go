@@ -24,13 +24,18 @@ var script string
 // at /status and, to one reader, at /played. The status also has the key "page", with its label and the frames decoded.
 type Observer struct {
 	http.ServeMux
-	records chan []byte
+	records chan record
 	status  atomic.Pointer[json.RawMessage]
+}
+
+type record struct {
+	picture chunk.Picture
+	whole   []byte
 }
 
 // NewObserver returns one for a site.
 func NewObserver(files site.Files) *Observer {
-	o := &Observer{records: make(chan []byte, keptRecords)}
+	o := &Observer{records: make(chan record, keptRecords)}
 	o.status.Store(new(json.RawMessage(`{"state":"joining"}`)))
 	o.Handle("/", files.WithScript(script))
 	o.Handle("/observe", websocket.Handler(o.observe))
@@ -44,8 +49,9 @@ func (o *Observer) observe(page *websocket.Conn) {
 	for in := bufio.NewReader(page); ; {
 		text, err := in.ReadBytes('\n')
 		var line struct {
-			Size   uint32
-			Status *json.RawMessage
+			Size    uint32
+			Picture chunk.Picture
+			Status  *json.RawMessage
 		}
 		if err != nil || json.Unmarshal(text, &line) != nil {
 			return
@@ -59,7 +65,7 @@ func (o *Observer) observe(page *websocket.Conn) {
 			return
 		}
 		select {
-		case o.records <- whole:
+		case o.records <- record{line.Picture, whole}:
 		default:
 		}
 	}
@@ -68,8 +74,10 @@ func (o *Observer) observe(page *websocket.Conn) {
 func (o *Observer) servePlayed(w http.ResponseWriter, r *http.Request) {
 	for out := http.NewResponseController(w); out.Flush() == nil; {
 		select {
-		case whole := <-o.records:
-			w.Write(whole)
+		case next := <-o.records:
+			if next.picture == chunk.Full || r.URL.Query().Get("pictures") == "all" {
+				w.Write(next.whole)
+			}
 		case <-r.Context().Done():
 			return
 		}

@@ -7,11 +7,13 @@ const opened = new Promise((done) => socket.addEventListener("open", done));
 const send = (data) => opened.then(() => socket.send(data));
 const sendLine = (/** @type {object} */ line) => send(`${JSON.stringify(line)}\n`);
 
-addEventListener("umbra-played", (event) => {
-  const { bytes, ...line } = /** @type {CustomEvent<Played>} */ (event).detail;
-  sendLine({ ...line, size: bytes?.length });
-  if (bytes) send(bytes);
-});
+for (const name of ["umbra-played", "umbra-played-small"]) {
+  addEventListener(name, (event) => {
+    const { bytes, ...line } = /** @type {CustomEvent<Played>} */ (event).detail;
+    sendLine({ ...line, size: bytes?.length });
+    if (bytes) send(bytes);
+  });
+}
 
 addEventListener("umbra-status", (event) => {
   const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));

@@ -25,7 +25,8 @@ interface Segment {
 /** A record of /played. */
 interface Played {
   event: "state" | "gap" | "chunk";
-  state?: State;
+  picture: PictureName;
+  state?: State | "unused";
   from?: number;
   to?: number;
   seq?: number;
@@ -33,7 +34,7 @@ interface Played {
 }
 
 /** What the node is to do, as its first message says. */
-type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; played: string };
+type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; saveData: boolean; played: string };
 
 /** The answer to "list", "show", "archived" or "keepers". */
 interface Checked {
@@ -59,7 +60,7 @@ type FromNode =
   | { kind: "failed"; why: string };
 
 type ToNode =
-  | { kind: "relay"; on: boolean }
+  | { kind: "relay" | "save-data"; on: boolean }
   | { kind: "restart" }
   | { kind: "quit" }
   /** A keeper's answer to a request for a chunk. */

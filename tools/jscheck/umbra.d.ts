@@ -12,7 +12,8 @@ interface Warning {
 
 /** GET /status */
 interface Status {
-  player?: { chunk_interval_s: number };
+  player?: { chunks: number; skips: number; chunk_interval_s: number };
+  showing?: Showing;
   state: State;
   lag_s: number;
   wait_s: number;
@@ -47,6 +48,18 @@ interface Status {
   archive?: ArchiveStatus;
   role: string;
   traffic?: { month_bytes: number; monthly_cap_bytes: number; uncertain: boolean };
+}
+
+type PictureName = "full" | "small";
+type Reason = "room" | "slow-line" | "lost-place" | "saving-data";
+
+interface Showing {
+  picture: PictureName;
+  why?: Reason;
+  state: State;
+  lag_s: number;
+  small_offered: boolean;
+  saves_data: boolean;
 }
 
 interface OriginStatus {

@@ -10,8 +10,10 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/transport"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
 )
 
 // Status is the body of /status. Anyone who can reach the port may read it, so
@@ -56,6 +58,7 @@ type Status struct {
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.
+	Showing   *Showing   `json:"showing,omitempty"`
 	Origin    *Origin    `json:"origin,omitempty"`
 	Backup    *Backup    `json:"backup,omitempty"`
 	Directing *Directing `json:"directing,omitempty"`
@@ -66,6 +69,20 @@ type Status struct {
 	Player     any             `json:"player,omitempty"`
 	Archive    any             `json:"archive,omitempty"`
 	Traffic    *Traffic        `json:"traffic,omitempty"`
+}
+
+// Showing is what is on a viewer's screen. The rest of its status speaks of the full picture.
+type Showing struct {
+	Picture      chunk.Picture   `json:"picture"`
+	Why          pictures.Reason `json:"why,omitempty"`
+	State        playout.State   `json:"state"`
+	LagS         float64         `json:"lag_s"`
+	SmallOffered bool            `json:"small_offered"`
+	SavesData    bool            `json:"saves_data"`
+}
+
+func showingOf(s pictures.Showing) *Showing {
+	return &Showing{s.Picture, s.Why, s.State, s.Lag.Seconds(), s.Offered, s.SavesData}
 }
 
 // Traffic is what a volunteer has sent and received in this calendar month, and the cap on that, or 0.
@@ -173,6 +190,9 @@ func StatusOf(p peer.Status) Status {
 			Alarms: c.Alarms, FalseAlarms: c.FalseAlarms, Asks: c.Asks, Forged: c.Forged, Repairs: c.Repairs,
 			Congestions: c.Congestions, Shortages: c.Shortages, Chunks: c.Chunks, Gaps: c.Gaps, Skips: c.Skips, SentBytes: c.SentBytes,
 		},
+	}
+	if p.Showing.State != "" { // an origin has no screen
+		s.Showing = showingOf(p.Showing)
 	}
 	if json.Valid(p.Notes) {
 		s.Programme = p.Notes

@@ -64,10 +64,11 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
 	cfg.Waited = min(max(time.Duration(start.Get("loadedMs").Int())*time.Millisecond-usualLoad, 0), mostCounted)
 	rand.Read(cfg.Seed[:])
-	n.viewer = pictures.NewViewer(n.clock.Peek(), pictures.ViewerConfig{ViewerConfig: cfg}, struct {
+	n.viewer = pictures.NewViewer(n.clock.Peek(), pictures.ViewerConfig{ViewerConfig: cfg, Small: sink{n.output, chunk.Small}}, struct {
 		*transport.Endpoint
 		playout.Sink
-	}{n.endpoint, n.output})
+	}{n.endpoint, sink{n.output, chunk.Full}})
+	n.viewer.SaveData(n.clock.Peek(), start.Get("saveData").Bool())
 	// The page is connected to one entry peer already, so that is asked first.
 	entries := addresses(start.Get("entries"))
 	if i := slices.IndexFunc(entries, func(a netip.AddrPort) bool { return a.String() == start.Get("first").String() }); i >= 0 {
@@ -125,6 +126,9 @@ func (n *node) obey(message js.Value) {
 	case "relay":
 		n.willing = message.Get("on").Bool()
 		n.report()
+	case "save-data":
+		n.turn(func(now unit.Instant) { n.viewer.SaveData(now, message.Get("on").Bool()) })
+		n.report()
 	case "restart":
 		n.output.restart()
 	case "quit":
@@ -143,7 +147,7 @@ func (n *node) limitUpload(now unit.Instant) {
 	}
 	if limit != n.limit {
 		n.limit = limit
-		n.viewer.Full.SetMaxUpload(now, limit)
+		n.viewer.SetMaxUpload(now, limit)
 	}
 }
 

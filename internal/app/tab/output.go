@@ -3,49 +3,55 @@
 package main
 
 import (
-	"time"
-
-	"umbra/internal/base/unit"
 	"umbra/internal/play/feed"
+	"umbra/internal/play/mixer"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
 
-// output is the viewer's playout.Sink. It sends the page the records of a program's /played, and the video.
+// output sends the page the video, in whichever picture each second comes.
 type output struct {
-	feed     feed.Feed
-	changed  bool          // the page has not had a status since the state changed
-	signed   unit.Instant  // when the last chunk began, or zero if the stream has broken off since
-	interval time.Duration // between the last two chunks, which is long with a slow camera
+	chooser mixer.Chooser
+	feed    feed.Feed
+	changed bool // the page has not had a status since a state changed
 }
 
-func (o *output) State(state playout.State) {
-	if o.changed = true; state == playout.SourceIdle {
-		o.signed = 0
+// sink is one picture's playout.Sink. It also sends the page the records of a program's /played.
+type sink struct {
+	*output
+	picture chunk.Picture
+}
+
+func (s sink) State(state playout.State) {
+	s.changed = true
+	s.show(s.chooser.State(s.picture, state))
+	s.record(object{"event": "state", "state": string(state)}, nil)
+}
+
+func (s sink) Gap(from, to uint64) { s.record(object{"event": "gap", "from": from, "to": to}, nil) }
+
+func (s sink) Play(c *chunk.Chunk) {
+	s.show(s.chooser.Chunk(s.picture, c))
+	s.record(object{"event": "chunk", "seq": c.Seq}, c.Bytes())
+}
+
+func (s sink) record(line object, data []byte) {
+	line["picture"] = s.picture.String()
+	post("played", line, data)
+}
+
+func (o *output) show(picks []mixer.Pick) {
+	for _, c := range picks {
+		o.showVideo(c.Picture, c.Moment(), c.Bytes())
 	}
-	post("played", object{"event": "state", "state": string(state)}, nil)
 }
 
-func (o *output) Gap(from, to uint64) {
-	o.signed = 0
-	post("played", object{"event": "gap", "from": from, "to": to}, nil)
-}
-
-func (o *output) Play(c *chunk.Chunk) {
-	if o.interval = 0; o.signed != 0 {
-		o.interval = c.Time.Sub(o.signed)
-	}
-	o.signed = c.Time
-	bytes := c.Bytes()
-	o.show(c.Seq, c.Time, bytes)
-	post("played", object{"event": "chunk", "seq": c.Seq}, bytes)
-}
-
-// show sends a verified chunk's video. The page notices by itself if chunks come and no picture does.
-func (o *output) show(seq uint64, signed unit.Instant, data []byte) {
-	if seg, _ := o.feed.Add(chunk.Full, seq, data); seg != nil {
+// showVideo sends a verified chunk's video. The page notices by itself if chunks come and no picture does.
+func (o *output) showVideo(picture chunk.Picture, at chunk.Moment, data []byte) {
+	seg, _ := o.feed.Add(picture, at.Seq, data)
+	if seg != nil {
 		post("segment", object{
-			"type": seg.Type, "startS": seg.Start.Duration().Seconds(), "endS": seg.End.Duration().Seconds(), "timeMs": milliseconds(signed),
+			"type": seg.Type, "startS": seg.Start.Duration().Seconds(), "endS": seg.End.Duration().Seconds(), "timeMs": milliseconds(at.Time),
 		}, seg.Bytes)
 	}
 }

@@ -44,7 +44,7 @@ func (r *replayer) obey(message js.Value) {
 		genuine := err == nil && (at.Seq > r.last || chunk.EpochOf(at.Seq) != chunk.EpochOf(r.last))
 		if genuine {
 			r.last = at.Seq
-			r.output.show(at.Seq, at.Time, data)
+			r.output.showVideo(chunk.Full, chunk.Moment{Seq: at.Seq, Time: at.Time}, data)
 		}
 		post("checked", object{"genuine": genuine}, nil)
 	case "keepers": // a public broadcast must not make a browser send into its own network

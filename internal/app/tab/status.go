@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/tree/pictures"
 )
 
 // postStatus sends the page those keys of a program's /status that mean something in a browser.
@@ -27,7 +28,7 @@ func (n *node) postStatus(now unit.Instant) {
 	}
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)
-	c := s.Counters
+	c, shown := s.Counters, &n.output.chooser
 	status := object{
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
 		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "also_from": alsoFrom, "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
@@ -37,9 +38,10 @@ func (n *node) postStatus(now unit.Instant) {
 			"chunks": c.Chunks, "gaps": c.Gaps, "skips": c.Skips, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "shortages": c.Shortages, "sent_bytes": c.SentBytes,
 		},
-		"player": object{"chunk_interval_s": n.output.interval.Seconds()},
-		"memory": object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
-		"notes":  string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
+		"player":  object{"chunks": shown.Chunks, "skips": shown.Skips, "chunk_interval_s": shown.Interval.Seconds()},
+		"showing": showingOf(n.viewer.Showing(now)),
+		"memory":  object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
+		"notes":   string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
 	if s.OriginNow != 0 {
 		status["origin_time_ms"] = milliseconds(s.OriginNow)
@@ -48,6 +50,14 @@ func (n *node) postStatus(now unit.Instant) {
 		status["waiting_for"] = string(s.WaitingFor)
 	}
 	post("status", object{"status": status}, nil)
+}
+
+func showingOf(s pictures.Showing) object {
+	showing := object{"picture": s.Picture.String(), "state": string(s.State), "lag_s": s.Lag.Seconds(), "small_offered": s.Offered, "saves_data": s.SavesData}
+	if s.Why != "" {
+		showing["why"] = string(s.Why)
+	}
+	return showing
 }
 
 func nameOf(id identity.ID) string {

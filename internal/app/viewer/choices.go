@@ -16,6 +16,7 @@ type choices struct {
 	Keep       int64     `json:"keep_bytes"`
 	Retiring   bool      `json:"retiring"`
 	MonthlyCap int64     `json:"monthly_cap_bytes,omitempty"`
+	SaveData   bool      `json:"save_data,omitempty"`
 }
 
 // savedSettings is what was set on the page, and what is needed to tell whether a flag is newer.
@@ -24,6 +25,7 @@ type savedSettings struct {
 	UploadFlag lastFlag[unit.Rate] `json:"max_upload_flag,omitzero"`
 	KeepFlag   lastFlag[int64]     `json:"keep_flag,omitzero"`
 	CapFlag    lastFlag[int64]     `json:"monthly_cap_flag,omitzero"`
+	SaveFlag   lastFlag[bool]      `json:"save_data_flag,omitzero"`
 	RetireFlag lastFlag[bool]      `json:"retire_flag,omitzero"`
 	// These are set when a value stands in for one that was lost, until the owner chooses again.
 	UploadLost bool `json:"max_upload_lost,omitempty"`
@@ -86,6 +88,9 @@ func (s *savedSettings) start(cfg Config) choices {
 	if s.CapFlag.holds(cmp.Or(cfg.MonthlyCap, s.CapFlag.last())) {
 		now.MonthlyCap = s.CapFlag.Value
 	}
+	if s.SaveFlag.holds(cfg.SaveData) {
+		now.SaveData = *cfg.SaveData
+	}
 	if !cfg.Retire {
 		s.RetireFlag = lastFlag[bool]{}
 	} else if s.RetireFlag.holds(&cfg.Retire) {
@@ -107,6 +112,12 @@ func uploadLimit(rate unit.Rate) choice {
 func monthlyCap(bytes int64) choice {
 	return func(now *choices, s *savedSettings) {
 		now.MonthlyCap, s.MonthlyCap, s.CapFlag.Overruled = bytes, bytes, true
+	}
+}
+
+func savingData(on bool) choice {
+	return func(now *choices, s *savedSettings) {
+		now.SaveData, s.SaveData, s.SaveFlag.Overruled = on, on, true
 	}
 }
 

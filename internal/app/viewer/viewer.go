@@ -35,6 +35,8 @@ type Config struct {
 	Keep      *int64
 	// MonthlyCap is the flag for the most bytes to send and receive in a month, or nil. Zero is no cap.
 	MonthlyCap *int64
+	// SaveData is the flag for taking only the small picture and relaying nothing, or nil.
+	SaveData *bool
 	// Headless makes a keeper: it relays too, but serves no player.
 	Headless bool
 	// Relay makes a headless peer a relay: it need keep nothing, and listens on the usual port.
@@ -130,6 +132,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if !cfg.Headless {
+		d.Peer.SaveData(v.settings.read().SaveData)
+		v.logChangesOfPicture()
+	}
 	if err := v.startLimits(); err != nil {
 		return err
 	}
@@ -179,7 +185,9 @@ func (v *viewer) loadToken() (string, error) {
 func (v *viewer) route(token string) {
 	v.Serve(httpapi.OwnerGuard(token), func(s *httpapi.Status) {
 		s.MaxUploadMbps, s.Traffic = v.settings.read().MaxUpload.InMbps(), v.trafficStatus()
-		if !v.cfg.Headless {
+		if v.cfg.Headless {
+			s.Showing = nil
+		} else {
 			s.Player = v.hub.Status()
 		}
 	})
@@ -189,6 +197,7 @@ func (v *viewer) route(token string) {
 		v.Web.Handle("/", web.Handler(web.Keeper))
 	} else {
 		v.Web.Handle("/", web.Handler(web.Viewer))
+		httpapi.Control(v.Web, "save-data", v.setSaveData)
 		v.hub.Register(v.Web.ServeMux)
 		v.Web.LimitSendBuffers(play.SendBuffer)
 	}

@@ -3,6 +3,8 @@
 package mixer
 
 import (
+	"time"
+
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -19,48 +21,73 @@ type Pick struct {
 // Chooser picks each number at most once, and in rising order. It moves up only at a keyframe of the
 // full picture, since a decoder can start nowhere else, and when the small picture has shown all before that.
 //
-// The zero value is ready.
+// The zero value is ready. What its methods return is valid until the next call.
 type Chooser struct {
+	// Chunks counts the picks, and Skips those before which a part of the show is missing.
+	Chunks, Skips int
+	// Interval is the time between the last two picks at the origin. It is zero if a gap or a pause of the source lay between them.
+	Interval time.Duration
+
 	last      Pick
 	smallLive bool
+	paused    bool   // the source has been idle since the last pick
 	held      []Pick // full chunks, from a keyframe on
+	picked    []Pick // by the present call
 }
 
 // Chunk takes a chunk of either picture, and returns what to show next.
 func (c *Chooser) Chunk(picture chunk.Picture, played *chunk.Chunk) []Pick {
+	c.picked = c.picked[:0]
 	next := Pick{played, picture}
+	if picture == chunk.Small && c.held != nil && next.Seq >= c.held[0].Seq {
+		c.release()
+	}
 	switch {
 	case c.last.Chunk != nil && next.Seq <= c.last.Seq:
-		return nil
-	case picture == chunk.Small && c.held != nil && next.Seq >= c.held[0].Seq:
-		held := c.release()
-		return append(held, c.Chunk(picture, played)...)
 	case picture == chunk.Small || c.last.Picture == chunk.Full:
-		c.last = next
-		return append([]Pick{next}, c.releaseIfDue()...)
+		c.pick(next)
 	case c.held != nil || next.Flags&chunk.Keyframe != 0:
 		c.held = append(c.held, next)
 	}
-	return c.releaseIfDue()
+	c.releaseIfDue()
+	return c.picked
 }
 
 // State takes the state of either picture, and returns what to show next.
 func (c *Chooser) State(picture chunk.Picture, state playout.State) []Pick {
+	c.picked = c.picked[:0]
+	c.paused = c.paused || state == playout.SourceIdle
 	if picture == chunk.Small {
 		c.smallLive = state == playout.Live
 	}
-	return c.releaseIfDue()
+	c.releaseIfDue()
+	return c.picked
 }
 
-func (c *Chooser) releaseIfDue() []Pick {
-	if c.held == nil || c.smallLive && len(c.held) <= mostHeld && !chunk.Follows(c.last.Seq, c.held[0].Seq) {
-		return nil
+func (c *Chooser) releaseIfDue() {
+	if c.held != nil && (!c.smallLive || len(c.held) > mostHeld || chunk.Follows(c.last.Seq, c.held[0].Seq)) {
+		c.release()
 	}
-	return c.release()
 }
 
-func (c *Chooser) release() []Pick {
-	held := c.held
-	c.last, c.held = held[len(held)-1], nil
-	return held
+func (c *Chooser) release() {
+	for _, next := range c.held {
+		c.pick(next)
+	}
+	c.held = nil
+}
+
+func (c *Chooser) pick(next Pick) {
+	c.Chunks++
+	c.Interval = 0
+	switch {
+	case c.last.Chunk == nil:
+	case next.Seq == c.last.Seq+1:
+		if !c.paused {
+			c.Interval = next.Time.Sub(c.last.Time)
+		}
+	case next.Run != c.last.Run || !chunk.Follows(c.last.Seq, next.Seq):
+		c.Skips++
+	}
+	c.last, c.paused, c.picked = next, false, append(c.picked, next)
 }

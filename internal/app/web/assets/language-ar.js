@@ -73,6 +73,20 @@ export const sentences = {
   "The camera sends a new picture only every {}.": "لا ترسل الكاميرا صورة جديدة إلا كل {}.",
   "{} from the source": "التأخر عن المصدر: {}",
 
+  // The two pictures
+  "Live, small picture": "مباشر، صورة صغيرة",
+  "Save data": "توفير البيانات",
+  "This is the full picture.": "هذه هي الصورة الكاملة.",
+  "This is the small picture, because there is no place for you in the full one yet.": "هذه هي الصورة الصغيرة، لأنه لا مكان لك في الصورة الكاملة بعد.",
+  "It changes by itself when one opens.": "ستتغير تلقائيًا عندما يتوفر مكان.",
+  "This is the small picture, because your connection is too slow for the full one.": "هذه هي الصورة الصغيرة، لأن اتصالك أبطأ من أن يحمل الصورة الكاملة.",
+  "This is the small picture, because the full one stopped coming.": "هذه هي الصورة الصغيرة، لأن الصورة الكاملة توقفت عن الوصول.",
+  "It changes back by itself.": "ستعود تلقائيًا.",
+  "This is the small picture, because you chose to save data.": "هذه هي الصورة الصغيرة، لأنك اخترت توفير البيانات.",
+  "This broadcast has no small picture.": "ليس لهذا البث صورة صغيرة.",
+  "Changing to the small picture.": "جارٍ التبديل إلى الصورة الصغيرة.",
+  "Only the owner can change that, at the secret address that umbra printed when it started.": "المالك وحده يستطيع تغيير ذلك، من العنوان السري الذي طبعه umbra عند تشغيله.",
+
   // Around the picture
   "Archive": "الأرشيف",
   "Replay": "الإعادة",

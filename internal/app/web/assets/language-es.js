@@ -70,6 +70,20 @@ export const sentences = {
   "The camera sends a new picture only every {}.": "La cámara solo envía una imagen nueva cada {}.",
   "{} from the source": "{} de retraso",
 
+  // The two pictures
+  "Live, small picture": "En directo, imagen pequeña",
+  "Save data": "Ahorrar datos",
+  "This is the full picture.": "Esta es la imagen completa.",
+  "This is the small picture, because there is no place for you in the full one yet.": "Esta es la imagen pequeña, porque aún no hay sitio para ti en la completa.",
+  "It changes by itself when one opens.": "Cambiará sola cuando quede uno libre.",
+  "This is the small picture, because your connection is too slow for the full one.": "Esta es la imagen pequeña, porque tu conexión es demasiado lenta para la completa.",
+  "This is the small picture, because the full one stopped coming.": "Esta es la imagen pequeña, porque la completa ha dejado de llegar.",
+  "It changes back by itself.": "Volverá a cambiar sola.",
+  "This is the small picture, because you chose to save data.": "Esta es la imagen pequeña, porque has elegido ahorrar datos.",
+  "This broadcast has no small picture.": "Esta emisión no tiene imagen pequeña.",
+  "Changing to the small picture.": "Cambiando a la imagen pequeña.",
+  "Only the owner can change that, at the secret address that umbra printed when it started.": "Solo el propietario puede cambiarlo, en la dirección secreta que umbra mostró al arrancar.",
+
   // Around the picture
   "Archive": "Archivo",
   "Replay": "Grabación",

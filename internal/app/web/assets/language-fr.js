@@ -70,6 +70,20 @@ export const sentences = {
   "The camera sends a new picture only every {}.": "La caméra n’envoie une nouvelle image que toutes les {}.",
   "{} from the source": "à {} de la source",
 
+  // The two pictures
+  "Live, small picture": "En direct, petite image",
+  "Save data": "Économiser les données",
+  "This is the full picture.": "Vous voyez l’image en pleine qualité.",
+  "This is the small picture, because there is no place for you in the full one yet.": "Vous voyez la petite image, car il n’y a pas encore de place pour la pleine qualité.",
+  "It changes by itself when one opens.": "Elle changera d’elle-même dès qu’une place se libère.",
+  "This is the small picture, because your connection is too slow for the full one.": "Vous voyez la petite image, car votre connexion est trop lente pour la pleine qualité.",
+  "This is the small picture, because the full one stopped coming.": "Vous voyez la petite image, car la pleine qualité n’arrive plus.",
+  "It changes back by itself.": "Elle reviendra d’elle-même.",
+  "This is the small picture, because you chose to save data.": "Vous voyez la petite image, car vous avez choisi d’économiser les données.",
+  "This broadcast has no small picture.": "Cette diffusion n’a pas de petite image.",
+  "Changing to the small picture.": "Passage à la petite image.",
+  "Only the owner can change that, at the secret address that umbra printed when it started.": "Seul le propriétaire peut changer cela, à l’adresse secrète qu’umbra a affichée au démarrage.",
+
   // Around the picture
   "Archive": "Archives",
   "Replay": "Rediffusion",

@@ -62,6 +62,11 @@ export class Screen {
     return NaN;
   }
 
+  /** Which picture this is, if the player chooses that by itself. @returns {Omit<Showing, "lag_s"> | undefined} */
+  get variant() {
+    return undefined;
+  }
+
   /** Whether a frame is on the screen. */
   get showing() {
     return this.video.videoWidth > 0 && this.video.readyState > HTMLMediaElement.HAVE_NOTHING && this.video.played.length > 0;

@@ -7,6 +7,7 @@ import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
 import { stepOverHoles } from "./holes.js";
 import { translate } from "./language.js";
 import { followProgramme, showProgramme } from "./programme.js";
+import { showQuality } from "./quality.js";
 import { withCountdown } from "./states.js";
 import { showWarnings } from "./warnings.js";
 
@@ -53,6 +54,7 @@ function showStage({ picture, describe, keepers }) {
   const uncovered = (picture.showing || picture.paused) && !over;
   const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
 
+  showQuality(picture.variant ?? latest?.showing);
   say("state", words.label, words.tone);
   write({
     "curtain-title": words.title ?? "",

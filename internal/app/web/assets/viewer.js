@@ -5,7 +5,8 @@ import { show, write } from "./dom.js";
 import { bytes, mbps } from "./format.js";
 import { offer } from "./forms.js";
 import { LivePicture } from "./live.js";
-import { holdings, RETIRING_PAUSED, showSettings, token } from "./settings.js";
+import { asShown, onSaveData } from "./quality.js";
+import { control, holdings, RETIRING_PAUSED, showSettings, token } from "./settings.js";
 import { openStage, video } from "./stage.js";
 import { describe } from "./states.js";
 
@@ -35,9 +36,18 @@ function showKeeping(keeper) {
   show({ "keeper-link": !!keeper });
 }
 
+let isOwner = false;
+
+onSaveData((on) => {
+  // Other screens may be watching through this umbra too.
+  if (!isOwner) throw new Error("Only the owner can change that, at the secret address that umbra printed when it started.");
+  return control("save-data", { on });
+});
+
 followStatus((status) => {
-  showStage(status);
+  showStage(status && asShown(status));
   if (!status) return;
+  isOwner = status.can_control;
   showUpload(status);
   showSettings(status);
   showKeeping(status.archive?.keeper?.retired ? undefined : status.archive?.keeper);

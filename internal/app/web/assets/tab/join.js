@@ -4,6 +4,7 @@ import { serveConnections } from "./connections.js";
 import { recall, remember } from "./memory.js";
 import { Node } from "./node.js";
 import { Relaying } from "./relaying.js";
+import { saving } from "./saving.js";
 
 /** How long a page that is closed gives its node to tell its parent and children. */
 const GOODBYE_MS = 50;
@@ -21,7 +22,7 @@ export function join(broadcast, picture, follow, fail, delay) {
   const played = `umbra-played-${broadcast.key}`;
   // The connection to the first peer is made while the node downloads. A random one spreads the crowd.
   const first = broadcast.entries[Math.floor(Math.random() * broadcast.entries.length)] ?? broadcast.origins[0];
-  const role = { first, leaf: relaying.leaf, relay: relaying.on, played: recall("sessionStorage", played) };
+  const role = { first, leaf: relaying.leaf, relay: relaying.on, saveData: saving.on, played: recall("sessionStorage", played) };
   // Scripts around the player get events with what a program gives at /played and /status.
   const node = new Node({ ...broadcast, ...role }, (message) => {
     if (message.kind === "failed") {
@@ -34,8 +35,8 @@ export function join(broadcast, picture, follow, fail, delay) {
       follow(message.status);
       dispatchEvent(new CustomEvent("umbra-status", { detail: message.status }));
     } else if (message.kind === "played") {
-      if (message.seq) remember("sessionStorage", played, String(message.seq));
-      dispatchEvent(new CustomEvent("umbra-played", { detail: message }));
+      if (message.seq && message.seq > Number(recall("sessionStorage", played))) remember("sessionStorage", played, String(message.seq));
+      dispatchEvent(new CustomEvent(message.picture === "full" ? "umbra-played" : "umbra-played-small", { detail: message }));
     } else {
       picture.take(message);
     }
@@ -50,6 +51,7 @@ export function join(broadcast, picture, follow, fail, delay) {
       hangUp();
     });
   });
+  saving.addEventListener("change", () => node.send({ kind: "save-data", on: saving.on }));
   picture.onRestart = () => node.send({ kind: "restart" });
 
   // A page that comes back from the browser's cache has quit, and starts anew.

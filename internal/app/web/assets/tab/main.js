@@ -3,6 +3,7 @@
 import { find, show, write } from "../dom.js";
 import { offer } from "../forms.js";
 import { followProgramme } from "../programme.js";
+import { asShown } from "../quality.js";
 import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
@@ -144,7 +145,8 @@ function follow(status) {
     remember("localStorage", KEEPERS, remembered.join(" "));
     view.keepers = remembered.length;
   }
-  const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
+  const smallComes = status.showing?.picture === "small" && ["live", "source-idle"].includes(status.state);
+  const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && !smallComes && status.state !== "ended";
   explain(cutOff);
   const starved = isStarved(status);
   const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
@@ -184,4 +186,4 @@ showTrust(true);
 const obstacle = picture.decodable ? missingFeature() : NO_H264;
 if (obstacle) giveUp(obstacle);
 else if (replaying) replay();
-else join(broadcast, picture, follow, giveUp, delay);
+else join(broadcast, picture, (status) => follow(asShown(status)), giveUp, delay);

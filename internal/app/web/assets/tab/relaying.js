@@ -3,6 +3,7 @@
 import { find, show, write } from "../dom.js";
 import { mbps, plural } from "../format.js";
 import { recall, remember } from "./memory.js";
+import { saving } from "./saving.js";
 
 const CHOICE = "umbra-relay";
 
@@ -26,6 +27,7 @@ export class Relaying {
       this.show(this.#status);
     };
     navigator.connection?.addEventListener("change", changed);
+    saving.addEventListener("change", changed);
     find("relaying-switch", HTMLButtonElement).addEventListener("click", () => {
       this.#allowed = !this.#allowed;
       remember("localStorage", CHOICE, this.#allowed ? "on" : "off");
@@ -36,14 +38,14 @@ export class Relaying {
   }
 
   get on() {
-    return !this.leaf && this.#allowed && !isMetered();
+    return !this.leaf && this.#allowed && !isMetered() && !saving.on;
   }
 
   /** @param {Status | undefined} status */
   show(status) {
     this.#status = status;
     write({ "relaying-notice": this.#notice(), "relaying-switch": this.#allowed ? "Stop passing it on" : "Pass it on" });
-    show({ "relaying": status?.state !== "ended", "relaying-switch": !this.leaf && !isMetered(), "carrying": this.on, "carrying-detail": this.on });
+    show({ "relaying": status?.state !== "ended", "relaying-switch": !this.leaf && !isMetered() && !saving.on, "carrying": this.on, "carrying-detail": this.on });
   }
 
   hide() {
@@ -54,7 +56,7 @@ export class Relaying {
     const children = this.#status?.children.length ?? 0;
     if (this.leaf) return "A phone or a tablet only watches. It passes the stream to nobody.";
     if (isMetered()) return "Your connection is metered, so this page passes the stream to nobody.";
-    if (!this.#allowed) return children ? "Those who get the stream from you are moving to others." : "You pass the stream to nobody.";
+    if (!this.on) return children ? "Those who get the stream from you are moving to others." : "You pass the stream to nobody.";
     if (children) return `This page uses about ${mbps(children * (this.#status?.stream_mbps ?? 0))} of your upload to pass the stream to ${plural(children, "other viewer")}, also while its tab is hidden.`;
     return "This page may use your spare upload to pass the stream to a few other viewers, also while its tab is hidden. They see your IP address.";
   }

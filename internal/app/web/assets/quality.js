@@ -1,0 +1,58 @@
+// Which of the two pictures the page shows and why, and the switch for those who want to save data.
+
+import { messageOf } from "./api.js";
+import { find, setAttribute, show, write } from "./dom.js";
+
+/** @type {Record<Reason, string>} */
+const WHY_SMALL = {
+  "room": "This is the small picture, because there is no place for you in the full one yet. It changes by itself when one opens.",
+  "slow-line": "This is the small picture, because your connection is too slow for the full one.",
+  "lost-place": "This is the small picture, because the full one stopped coming. It changes back by itself.",
+  "saving-data": "This is the small picture, because you chose to save data.",
+};
+
+/** How long the page says why the switch has not worked. */
+const REFUSAL_MS = 8000;
+
+const button = find("save-data", HTMLButtonElement);
+let refusal = { text: "", atMs: -Infinity };
+
+/**
+ * A status speaks of the full picture. This returns it for the one on the screen.
+ * @param {Status} status
+ * @returns {Status}
+ */
+export function asShown(status) {
+  const { showing, player } = status;
+  const counters = player ?? status.counters;
+  if (showing?.picture !== "small" || status.state === "refused") return { ...status, counters };
+  const state = status.state === "ended" && showing.state !== "live" ? "ended" : showing.state;
+  return { ...status, counters, state, lag_s: showing.lag_s, waiting_for: undefined };
+}
+
+/** @param {Omit<Showing, "lag_s"> | undefined} showing */
+export function showQuality(showing) {
+  show({ quality: !!showing && (showing.small_offered || showing.saves_data) && showing.state !== "ended" });
+  if (!showing) return;
+  setAttribute(button, "aria-pressed", String(showing.saves_data));
+  write({ "quality-notice": performance.now() - refusal.atMs < REFUSAL_MS ? refusal.text : notice(showing) });
+}
+
+/** @param {Omit<Showing, "lag_s">} showing */
+function notice({ why, state, small_offered, saves_data }) {
+  if (why) return WHY_SMALL[why];
+  if (state !== "live") return "";
+  if (!small_offered) return "This broadcast has no small picture.";
+  return saves_data ? "Changing to the small picture." : "This is the full picture.";
+}
+
+/** @param {(save: boolean) => unknown} choose may throw, or return a promise that fails */
+export function onSaveData(choose) {
+  button.addEventListener("click", async () => {
+    try {
+      await choose(button.getAttribute("aria-pressed") !== "true");
+    } catch (error) {
+      refusal = { text: messageOf(error), atMs: performance.now() };
+    }
+  });
+}
