@@ -27,7 +27,6 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
-	"umbra/internal/tree/ledger"
 	"umbra/internal/tuning"
 )
 
@@ -86,8 +85,6 @@ type Config struct {
 	Upload unit.Rate
 	// MaxUpload, if not zero, is never exceeded.
 	MaxUpload unit.Rate
-	// Ledger, if it is not nil, is shared with the process's other nodes on the same uplink. They must never run at the same time.
-	Ledger *ledger.Ledger
 	// Tuning is shared and read-only. Nil means tuning.Default.
 	Tuning *tuning.Values
 }

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -31,6 +30,8 @@ type relay struct {
 	// source is down's, and is replaced when a Broadcaster changes roles.
 	source struct{ downstream.Source }
 
+	unpaired func() // if it is set, a small node calls it when it has quit
+
 	quitBy unit.Instant // zero unless it is quitting
 	done   bool
 }
@@ -45,11 +46,10 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
 	}
-	n.Account = cmp.Or(cfg.Ledger, new(ledger.Ledger)).Open()
-	n.Uplink.Limit = cfg.MaxUpload
+	n.Account, n.Uplink = new(ledger.Ledger).Open(), &lane.Uplink{Limit: cfg.MaxUpload}
 	n.Uplink.Declare(cfg.Upload)
 	n.Conns = conn.Table{
-		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: &n.Uplink, Closed: closed},
+		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
@@ -106,6 +106,9 @@ func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 	for c := range r.node.Conns.All() {
 		r.node.Conns.Close(now, c)
 	}
+	if r.node.Small() {
+		r.unpair()
+	}
 	r.done = true
 	return unit.Never
 }
@@ -129,7 +132,7 @@ func (r *relay) Worked(busy, span time.Duration) {
 // Charge implements Node.
 func (r *relay) Charge(now unit.Instant, bytes int) {
 	r.node.Uplink.Spend(now, lane.Bulk, bytes)
-	if u := &r.node.Uplink; r.down.Children.Len() > 0 && (!u.Ample || u.Limit != 0) {
+	if u := r.node.Uplink; r.down.Feeds() && (!u.Ample || u.Limit != 0) {
 		u.Charge(now, bytes)
 	}
 }

@@ -26,8 +26,9 @@ type Origin struct {
 	// Slicer takes the source's chunks.
 	Slicer *slicer.Slicer
 
-	stream   stream // the Slicer, except at the root of the small picture
-	small    bool   // bulletins tell of a small picture
+	stream   stream    // the Slicer, except at the root of the small picture
+	small    bool      // bulletins tell of a small picture
+	kept     wire.Kept // for that picture
 	store    playout.Store
 	notes    *chunk.Slice // the newest that holds the operator's notes
 	gate     *admission.Gate
@@ -240,7 +241,7 @@ func (o *Origin) signNewBulletin(now unit.Instant) {
 	n := &o.node
 	keepers := slices.Clone(n.Position.Keepers)
 	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
-	m := &wire.SignedBulletin{Small: o.small}
+	m := &wire.SignedBulletin{Small: o.small, Kept: o.kept}
 	if o.pair != nil {
 		m.Pair = o.pair()
 	}

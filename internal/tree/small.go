@@ -4,11 +4,14 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/reserve"
 	"umbra/internal/tuning"
 )
 
@@ -20,7 +23,9 @@ type SmallRoot struct {
 	// Mirror takes the small chunks.
 	Mirror *slicer.Mirror
 
-	full *Origin
+	own, full *Origin
+	reserve   reserve.Reserve
+	steeredAt unit.Instant
 }
 
 // NewSmallRoot returns the root that follows o, and must be given the same clock. cfg has the small picture's rate.
@@ -32,13 +37,33 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	root := newRoot(now, cfg, env, new(relay), signer)
 	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), OnSlice: root.release})
 	root.run, root.stream = o.run, mirror
-	return &SmallRoot{root, mirror, o}
+	root.pairWith(o.relay)
+	limits := local.OriginLimits
+	limits.MinSlots = 0
+	root.small, root.node.Limits = true, &limits
+	r := &SmallRoot{Node: root, Mirror: mirror, own: root, full: o, reserve: reserve.Reserve{Values: root.node.Tuning}, steeredAt: now}
+	r.steer(now)
+	return r
+}
+
+// steer decides afresh how much upload is kept for the small picture. The next bulletins of both trees ask for that.
+func (r *SmallRoot) steer(now unit.Instant) {
+	kept := r.reserve.Round(min(now.Sub(r.steeredAt), time.Second), r.full.counted(), r.own.counted())
+	r.own.kept, r.full.kept, r.steeredAt = kept, kept, now
+	r.full.node.Allot(&wire.SignedBulletin{Bulletin: wire.Bulletin{Run: r.full.run, Time: now}, Kept: kept})
+}
+
+func (o *Origin) counted() *reserve.Tree {
+	return &reserve.Tree{Rate: o.node.Rate, Classes: o.down.Subtree.Totals().Classes}
 }
 
 // Advance implements Node.
 func (r *SmallRoot) Advance(now unit.Instant) unit.Instant {
 	if tip := r.full.store.Tip(); tip != nil && tip.Pos.Epoch() == r.full.Slicer.Epoch() {
 		r.Mirror.Follow(tip.SliceHeader)
+	}
+	if now.Sub(r.steeredAt) >= tuning.QuickRound {
+		r.steer(now)
 	}
 	return r.Node.Advance(now)
 }
@@ -54,14 +79,33 @@ func (v *Viewer) HearsOfSmall() bool {
 	return bulletin != nil && bulletin.Small
 }
 
-// Remainder returns the upload that the node cannot use for children of its own.
-func (v *Viewer) Remainder() unit.Rate {
-	n := &v.node
-	if n.MostChildren != nil { // another viewer has the use of the line
-		return 0
-	}
-	return max(0, n.Uplink.Capacity()-unit.Rate(n.MostFed())*tuning.Feed(n.Rate, n.Tuning.SafeCost))
+// NewTwin returns a node in the small picture's tree that shares v's upload. They must never run at the same time, and v must have no other twin.
+func (v *Viewer) NewTwin(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
+	small := NewViewer(now, cfg, env)
+	small.pairWith(v.relay)
+	small.up.Pair(&v.up)
+	small.unpaired = func() { v.up.Meter.SetTwin(nil) }
+	return small
 }
 
-// SetUpload changes Config.Upload.
-func (v *Viewer) SetUpload(upload unit.Rate) { v.node.Uplink.Declare(upload) }
+func (r *relay) pairWith(full *relay) {
+	r.node.Pair(&full.node)
+	r.down.Pair(&full.down)
+}
+
+func (r *relay) unpair() {
+	r.node.Unpair()
+	r.down.Unpair()
+	if r.unpaired != nil {
+		r.unpaired()
+	}
+}
+
+// OwesSmall reports whether the small picture's tree needs some of the upload of v, which is in the full one's.
+func (v *Viewer) OwesSmall() bool { return v.node.OwesSmall() }
+
+// Retire has a small node take no more children, and ask those that it has to move where there is room. False undoes that.
+func (v *Viewer) Retire(retire bool) { v.node.Retiring = retire }
+
+// HasChildren reports whether the node feeds anyone.
+func (v *Viewer) HasChildren() bool { return v.down.Children.Len() > 0 }

@@ -145,8 +145,8 @@ func (v *Viewer) SpareRate() unit.Rate {
 	if v.up.Meter.Running() {
 		return tuning.ArchiveTrickle
 	}
-	uplink := &v.node.Uplink
-	idle := v.down.Children.Len() == 0 && v.up.Idle(v.node.Rounds.WakeAt())
+	uplink := v.node.Uplink
+	idle := !v.down.Feeds() && v.up.Idle(v.node.Rounds.WakeAt())
 	if uplink.Ample || uplink.Capacity() == 0 || idle && !uplink.Declared() {
 		return v.down.ArchiveShare(uplink.Capped(local.Unlimited))
 	}
@@ -155,7 +155,7 @@ func (v *Viewer) SpareRate() unit.Rate {
 
 // SetMaxUpload changes Config.MaxUpload.
 func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
-	uplink := &v.node.Uplink
+	uplink := v.node.Uplink
 	if raised := uplink.Limit != 0 && (limit == 0 || limit > uplink.Limit); raised {
 		v.up.Meter.Doubt(now) // it measured only up to the old limit
 	}

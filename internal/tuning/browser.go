@@ -21,6 +21,8 @@ const BrowserRemeasure = 2 * time.Second
 const (
 	// BrowserSlots keeps a relay in a tab to about one core.
 	BrowserSlots = 8
+	// BrowserChildren bounds its children in both pictures. One of the small picture takes about a quarter of the packets.
+	BrowserChildren = 20
 	// BrowserClients is MaxClients for a browser.
 	BrowserClients = 10
 )

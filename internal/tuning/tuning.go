@@ -10,12 +10,16 @@ import (
 
 // Values are the numbers that the simulator can vary from its command line.
 type Values struct {
-	// SmallAtOrigin is the share of the origin's upload that is set aside for the small picture, if there is one.
-	SmallAtOrigin float64
-	// SmallAtServers is the same for a relay whose upload is declared.
-	SmallAtServers float64
-	// SmallOfRemainder is the share that the small picture gets of a viewer's upload that makes no whole slot.
-	SmallOfRemainder float64
+	// SmallSpare is the free small slots that the origin wants for each viewer of the small picture, for those who lose their parents.
+	SmallSpare float64
+	// StrictSpare is the same for viewers that only open hosts can feed. They depend on a few servers, of which several may fail at once.
+	StrictSpare float64
+	// SmallAhead is the time for which the free small slots should last the joiners, if no more came free.
+	SmallAhead time.Duration
+	// StrictAhead is the same for viewers that only open hosts can feed. Few joiners bring room for them.
+	StrictAhead time.Duration
+	// LeastRemainder is the small slots for which a viewer of the full picture joins the small tree too. It takes one there itself.
+	LeastRemainder float64
 
 	// A child takes this many times the stream's rate out of a relay's upload: usually, and when
 	// the broadcast is short of room or the child has lost its parent. The stream itself takes
@@ -43,7 +47,7 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
-	SmallAtOrigin: 0.25, SmallAtServers: 0.5, SmallOfRemainder: 0.9,
+	SmallSpare: 0.08, StrictSpare: 0.25, SmallAhead: 6 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
 
 	SlotCost:        1.45,
 	SafeCost:        1.13,

@@ -6,7 +6,7 @@ import (
 	"umbra/lab/scenario"
 )
 
-// shortOfRoom has upload for the full picture at a quarter of its viewers, and for the small one at all the rest.
+// shortOfRoom has upload for the full picture at a third of its viewers, and for the small one at all the rest.
 const shortOfRoom = `
 	seed = 1
 	duration_s = 70
@@ -33,14 +33,14 @@ func TestQueuedViewersPlayTheSmallPicture(t *testing.T) {
 		more   string
 		limits []string
 	}{
-		"from upload that makes no full slot": {"", []string{"dark == 0", "lost_share >= 0.7", "lost_admitted == 0", "switches_per_viewer_min == 0"}},
+		"from upload that makes no full slot": {"", []string{"dark == 0", "lost_share >= 0.67", "lost_admitted == 0", "switches_per_viewer_min == 0"}},
 		"and move up when a server comes": {`
 			[[crowd]]
 			count = 1
 			kind = "relay"
 			arrive_s = 30
 			upload = [{share = 1, mbps = 300}]`,
-			[]string{"dark == 0", "timeline.28.lost >= 20", "timeline.55.lost == 0", "switches_per_viewer_min <= 1.1"}},
+			[]string{"dark == 0", "timeline.28.lost >= 19", "timeline.55.lost == 0", "switches_per_viewer_min <= 1.1"}},
 		"from the origin that has taken over": {`
 			[backup]
 			upload_mbps = 24
@@ -48,14 +48,14 @@ func TestQueuedViewersPlayTheSmallPicture(t *testing.T) {
 			at_s = 30
 			do = "vanish"
 			who = "origin"`,
-			[]string{"takeovers == 1", "timeline.55.dark == 0", "timeline.55.lost >= 20"}},
+			[]string{"takeovers == 1", "timeline.55.dark == 0", "timeline.55.lost >= 19"}},
 		"from an origin that has restarted": {`
 			[[fault]]
 			at_s = 30
 			do = "kill"
 			who = "origin"
 			for_s = 2`,
-			[]string{"timeline.55.dark == 0", "timeline.55.lost >= 20"}},
+			[]string{"timeline.55.dark == 0", "timeline.55.lost >= 19"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -86,7 +86,9 @@ type Config struct {
 // Table is one node's connections.
 type Table struct {
 	Config
-	NAT nat.Reachability
+	NAT *nat.Reachability
+	// Twin is the table of the process's node in the other picture's tree, or nil.
+	Twin *Table
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
 	Origins []netip.AddrPort
 	// OriginID is zero until the origin has answered.
@@ -130,6 +132,18 @@ func (t *Table) find(match func(*Conn) bool) *Conn {
 		}
 	}
 	return nil
+}
+
+// Pair makes t, which is new, the twin of other. They are behind one NAT.
+func (t *Table) Pair(other *Table) { t.Twin, other.Twin, t.NAT = other, t, other.NAT }
+
+// findInBoth is find, in the twin too.
+func (t *Table) findInBoth(match func(*Conn) bool) *Conn {
+	c := t.find(match)
+	if c == nil && t.Twin != nil {
+		return t.Twin.find(match)
+	}
+	return c
 }
 
 // add returns a new connection, or nil if the table is full of connections that are in use.
@@ -232,7 +246,7 @@ func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 			return
 		}
 		c.remote = p.Remote
-		c.uninvited = t.NAT.Uninvited(now, p.Addr.Addr()) && t.find(func(o *Conn) bool { return o != c && !o.uninvited && o.Peer.Addr.Addr() == p.Addr.Addr() }) == nil
+		c.uninvited = t.NAT.Uninvited(now, p.Addr.Addr()) && t.findInBoth(func(o *Conn) bool { return o != c && !o.uninvited && o.Peer.Addr.Addr() == p.Addr.Addr() }) == nil
 	}
 	if c.state == unproven {
 		t.sendUnsealed(now, wire.Packet{Addr: p.Addr, Local: c.local, Remote: c.remote, Msg: &wire.Accept{}})
@@ -258,8 +272,11 @@ func (t *Table) onAccept(now unit.Instant, p *wire.Packet) {
 	c.SampleRTT(rtt)
 }
 
-// Send sends a sealed message.
+// Send sends a sealed message. The connection may be the twin's.
 func (t *Table) Send(now unit.Instant, c *Conn, m wire.Message) {
+	if t.Twin != nil && chunk.Picture(c.local/wire.LanesPerPicture) != t.Picture {
+		t = t.Twin
+	}
 	t.out = wire.Packet{Msg: m}
 	t.sendSealed(now, c)
 }

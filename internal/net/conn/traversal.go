@@ -170,7 +170,7 @@ func (t *Table) onPunch(now unit.Instant, from netip.AddrPort, m *wire.Punch) {
 	c := t.Named(wire.ConnID(m.Nonce))
 	switch {
 	case c == nil:
-		connected := t.find(func(c *Conn) bool { return c.Peer.Addr.Addr() == from.Addr() }) != nil
+		connected := t.findInBoth(func(c *Conn) bool { return c.Peer.Addr.Addr() == from.Addr() }) != nil
 		t.NAT.TestArrived(now, from.Addr(), m.Nonce, connected)
 	case c.state == dialling && c.Peer.Addr.Addr() == from.Addr() && !c.punched:
 		// The peer's NAT is open to this node now, at the port that the Punch came from.

@@ -55,6 +55,7 @@ type Path struct {
 	// narrow says that the child came knowing that its own downlink has been full.
 	narrow bool
 
+	stream    unit.Rate // of the child's picture
 	last      wire.Feedback
 	lastAt    unit.Instant
 	delivered unit.Rate // in the last interval
@@ -94,7 +95,7 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	if p.lastAt != 0 {
 		p.judge(now, f, stream)
 	}
-	p.last, p.lastAt = *f, now
+	p.stream, p.last, p.lastAt = stream, *f, now
 	if !p.strained && p.limit != 0 {
 		p.limit = max(p.limit, p.carried) // the queue has emptied
 	}
@@ -192,7 +193,8 @@ func (p *Path) Slow(stream unit.Rate) {
 
 // StartAt limits a new path to the rate that the child says its line carries, unless that is zero.
 func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
-	if p.narrow = rate != 0; p.narrow {
+	p.stream, p.narrow = stream, rate != 0
+	if p.narrow {
 		p.carried = max(rate, stream.Times(wholeSpeed))
 		p.limit, p.holdUntil = p.carried, now.Add(cutShowsIn)
 		if rate >= stream { // the first feedback covers a time in which little had arrived yet

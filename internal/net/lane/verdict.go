@@ -91,10 +91,10 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		return u.onCrowding(now, all, stream)
 	}
 	if now >= u.judgeAt {
-		u.look(now, all, parentQueue, stream)
+		u.look(now, all, parentQueue)
 	}
 	if !u.atFault {
-		reporter.Slow(stream)
+		reporter.Slow(reporter.stream)
 		return false, false
 	}
 	congested = u.Congested(now, u.delivered, stream)
@@ -132,16 +132,17 @@ func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.R
 //
 // A witness is sure if it is alone at its address and has carried the stream before. Any other may have filled its own line, so it
 // counts only if no address is calm and the children ask for enough to fill the uplink.
-func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) {
+func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Duration) {
 	var heard, strained int
+	var asked unit.Rate
 	hosts := map[netip.Prefix]testimony{}
 	u.delivered = 0
 	for p := range all {
-		heard, u.delivered = heard+1, u.delivered+p.delivered
+		heard, asked, u.delivered = heard+1, asked+p.stream, u.delivered+p.delivered
 		if p.Strained(now) && !p.last.Busy {
 			strained++
 		}
-		says := p.testifies(now, stream)
+		says := p.testifies(now)
 		if earlier, shared := hosts[p.Host]; shared {
 			says = says.with(earlier)
 		}
@@ -152,7 +153,7 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 		count[says]++
 	}
 	witnesses := count[sureWitness]
-	if count[calm] == 0 && stream.Times(float64(heard)) >= u.capacity.Times(mayFillUplink) {
+	if count[calm] == 0 && asked >= u.capacity.Times(mayFillUplink) {
 		witnesses += count[unsureWitness]
 	}
 	u.atFault = witnesses >= 2 && witnesses > count[calm]+count[quiet] || parentQueue > StrainQueue && 2*strained >= heard
@@ -174,13 +175,13 @@ const (
 
 // testifies returns what the path says of the uplink. A child that has found its own downlink or processor full says nothing about that. Nor does one
 // that is catching up, which can fill a downlink too, or one whose queue stands still, as behind a download in its own home.
-func (p *Path) testifies(now unit.Instant, stream unit.Rate) testimony {
+func (p *Path) testifies(now unit.Instant) testimony {
 	switch {
 	case !p.strained && p.wideEnough && now.Sub(p.lastAt) < judgementLasts:
 		return calm
 	case !p.Strained(now):
 		return quiet
-	case !p.overloaded || p.narrow || p.last.Busy || p.arriving() >= stream.Times(keepsPace):
+	case !p.overloaded || p.narrow || p.last.Busy || p.arriving() >= p.stream.Times(keepsPace):
 		return abstains
 	case p.wideEnough:
 		return sureWitness

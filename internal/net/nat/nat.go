@@ -30,8 +30,8 @@ type Reachability struct {
 }
 
 // New returns the reachability of a peer that starts with the given assumption.
-func New(id identity.ID, reach wire.Reach) Reachability {
-	return Reachability{Traits: func() Traits { return Traits{} }, id: id, main: address{way: wire.Way{Reach: reach}}}
+func New(id identity.ID, reach wire.Reach) *Reachability {
+	return &Reachability{Traits: func() Traits { return Traits{} }, id: id, main: address{way: wire.Way{Reach: reach}}}
 }
 
 // Self returns the peer's addresses as others see them, and who can reach it there. It names no introducers.

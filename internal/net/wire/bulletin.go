@@ -53,6 +53,7 @@ type SignedBulletin struct {
 	Bulletin
 	Pair  *Pair // nil unless the broadcast has two origins
 	Small bool  // the origin also sends a small picture
+	Kept  Kept  // for that picture; zero without it
 	Signature
 }
 
@@ -64,6 +65,9 @@ func (m *SignedBulletin) fields(c *coder) {
 	refuses := m.Pair != nil && (m.Pair.Refused != nil || c.mode == reading)
 	if m.Small || refuses || c.mode == reading {
 		c.flag(&m.Small)
+	}
+	if m.Small {
+		m.Kept.code(c)
 	}
 	if refuses {
 		m.Pair.codeRefused(c)
@@ -94,10 +98,14 @@ func (m *SignedBulletin) Refused() offair.Missed {
 	return *m.Pair.Refused
 }
 
-// KeeperRoom returns how many keepers the bulletin may name. Refused chunks take the place of two.
+// KeeperRoom returns how many keepers the bulletin may name. Refused chunks take the place of two, and Kept that of one.
 func (m *SignedBulletin) KeeperRoom() int {
+	room := MaxKeepers
 	if m.Pair != nil && m.Pair.Refused != nil {
-		return MaxKeepers - 2
+		room -= 2
 	}
-	return MaxKeepers
+	if m.Small {
+		room--
+	}
+	return room
 }

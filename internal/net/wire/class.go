@@ -56,7 +56,8 @@ type ClassTotals struct {
 	// The rest are of the relays that the class can reach.
 	Usual uint32 // slots at the usual fill
 	Fed   uint32 // children
-	Room  uint32 // free slots at the safe fill
+	Room  uint32 // slots that orphans may have, which both pictures count
+	Free  uint32 // slots that this picture's joiners may have
 }
 
 func (m *ClassTotals) code(c *coder) {
@@ -64,4 +65,5 @@ func (m *ClassTotals) code(c *coder) {
 	c.count(&m.Usual)
 	c.count(&m.Fed)
 	c.count(&m.Room)
+	c.count(&m.Free)
 }

@@ -61,6 +61,9 @@ func (f filler) fill(v reflect.Value) {
 				f.fill(field)
 			}
 		}
+		if m, ok := v.Addr().Interface().(*SignedBulletin); ok {
+			f.mend(m)
+		}
 	case reflect.Pointer:
 		if f.largest || f.IntN(3) > 0 {
 			v.Set(reflect.New(v.Type().Elem()))
@@ -85,6 +88,16 @@ func (f filler) fill(v reflect.Value) {
 		v.SetUint(f.Uint64N(MaxCount + 1)) // the bound of a count
 	default:
 		v.SetUint(f.Uint64() >> (64 - v.Type().Bits()))
+	}
+}
+
+// mend makes a bulletin one that an origin could sign. Kept is sent only with the small picture, in the place of a keeper.
+func (f filler) mend(m *SignedBulletin) {
+	m.Small = m.Small || f.largest
+	if m.Small {
+		m.Keepers = m.Keepers[:min(len(m.Keepers), (&SignedBulletin{Small: true}).KeeperRoom())]
+	} else {
+		m.Kept = Kept{}
 	}
 }
 

@@ -117,6 +117,7 @@ func (m *Totals) Add(child *Totals) {
 		add(&sum.Fed, min(more.Fed, child.Size-1))
 		add(&sum.Usual, more.Usual)
 		add(&sum.Room, more.Room)
+		add(&sum.Free, more.Free)
 	}
 }
 

@@ -51,6 +51,7 @@ type Downstream struct {
 	Late bool
 
 	node     *local.Node
+	twin     *Downstream // of the node's twin, or nil
 	source   Source
 	sender   sender
 	requests requests
@@ -151,7 +152,7 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	wasChild := l.child != nil
 	d.node.Conns.Drop(now, l.Conn)
-	if wasChild && m.Failed && d.Children.Staying() == 0 {
+	if wasChild && m.Failed && d.Children.Staying() == 0 && (d.twin == nil || d.twin.Children.Staying() == 0) {
 		d.source.Deserted(now)
 	}
 	if wasChild && m.Swap {
@@ -191,11 +192,8 @@ func (d *Downstream) Round(now unit.Instant) {
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
 	clients := max(d.requests.clients(wire.Standby), d.requests.clients(wire.Guest))
 	d.Subtree.booked = clients >= n.Limits.MaxClients || d.Subtree.booked && clients > n.Limits.MaxClients/2
-	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
-	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
-	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
 	d.Late = d.source.Late(now)
-	n.Uplink.Heal(now)
+	d.tellUplink(now)
 	if !n.Position.IsRoot() {
 		d.Children.noteUpload(now)
 		d.Children.awaited = awaited{} // an origin that now stands by waits for nobody
@@ -248,7 +246,7 @@ func (d *Downstream) DropAll(now unit.Instant) {
 // while slices are waiting, and nearly all of it in the pauses between them.
 func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
 	share := tuning.ArchiveFill
-	if !d.node.Uplink.Ample && d.sender.waiting() {
+	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) {
 		share = tuning.ArchiveFloor
 	}
 	return d.node.Uplink.BesideMessages(max(capacity.Times(share), tuning.ArchiveTrickle))

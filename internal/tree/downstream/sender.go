@@ -25,6 +25,7 @@ import (
 type sender struct {
 	node     *local.Node
 	children *Children
+	twin     *sender // of the other picture, whose children take turns with these; or nil
 
 	// Each child that has something to get is in ready by its turn, or in held until its own path takes more.
 	// They are lined up afresh once for each new slice or child, and otherwise one at a time.
@@ -40,7 +41,7 @@ const pulseTogether = 16
 // start chooses where a new child's stream begins, and its handicap.
 func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
-	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
+	spare := n.SpareUpload()
 	s.outdated = true
 	ch.path.Host = wire.HostOf(ch.link.Peer.Addr.Addr())
 	ch.path.StartAt(now, m.Downlink, n.Rate)
@@ -143,34 +144,48 @@ func (s *sender) sendPulses(now unit.Instant) {
 }
 
 func (s *sender) sendData(now unit.Instant) unit.Instant {
-	n := s.node
-	if s.outdated {
-		s.lineUpAll(now)
-	}
+	uplink := s.node.Uplink
 	for {
+		first := s
 		ch, slice, next := s.nextInLine(now)
+		if s.twin != nil {
+			other, its, due := s.twin.nextInLine(now)
+			next = min(next, due)
+			if other != nil && (ch == nil || s.twin.waited() > s.waited()) {
+				first, ch, slice = s.twin, other, its
+			}
+		}
 		if ch == nil {
-			n.Uplink.Rest()
+			uplink.Rest()
 			return next
 		}
-		if ready := max(n.Uplink.ReadyAt(now), n.Uplink.AllowedAt(now, onWire(slice))); ready > now {
+		if ready := max(uplink.ReadyAt(now), uplink.AllowedAt(now, onWire(slice))); ready > now {
 			return ready
 		}
-		var data wire.Data
-		shape := ch.path.Shape(now)
-		if shape.LongestTrain != 0 {
-			n.Uplink.Rest() // making up for a late timer would be a burst too
-		}
-		if ch.out.Take(slice, shape, &data) {
-			n.Counters.Repairs += int(data.Count)
-		}
-		data.Head = n.Store.Head()
-		sent := n.Conns.SendData(now, ch.link.Conn, data)
-		ch.path.Charge(now, sent.Size(), n.Rate)
-		ch.out.Sent(sent)
-		ch.servedAt = now
-		s.lineUp(now, ch)
+		first.serve(now, ch, slice)
 	}
+}
+
+// waited returns how far the turn of the first child in line is before the newest slice. It compares children of the two pictures, which are not equally late.
+func (s *sender) waited() time.Duration { return s.node.Store.Tip().Time.Sub(s.ready.first().at) }
+
+// serve sends a child one train of a slice.
+func (s *sender) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
+	n := s.node
+	var data wire.Data
+	shape := ch.path.Shape(now)
+	if shape.LongestTrain != 0 {
+		n.Uplink.Rest() // making up for a late timer would be a burst too
+	}
+	if ch.out.Take(slice, shape, &data) {
+		n.Counters.Repairs += int(data.Count)
+	}
+	data.Head = n.Store.Head()
+	sent := n.Conns.SendData(now, ch.link.Conn, data)
+	ch.path.Charge(now, sent.Size(), n.Rate)
+	ch.out.Sent(sent)
+	ch.servedAt = now
+	s.lineUp(now, ch)
 }
 
 // onWire bounds the bytes that a slice takes with its headers.
@@ -178,6 +193,9 @@ func onWire(slice *chunk.Slice) int { return len(slice.Raw)*9/8 + wire.MaxDatagr
 
 // nextInLine returns the child to send to and its slice. If there is none, it returns when there may be one.
 func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instant) {
+	if s.outdated {
+		s.lineUpAll(now)
+	}
 	held := s.held.first()
 	for ; held != nil && held.at <= now; held = s.held.first() {
 		s.lineUp(now, held.child)
@@ -274,7 +292,7 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	if ch.path.SizeTestDue(now) {
 		n.Conns.Send(now, ch.link.Conn, &wire.SizeTest{})
 	}
-	lowered, congested := n.Uplink.Judge(now, &ch.path, s.paths, n.Position.Queue, n.Rate)
+	lowered, congested := n.Uplink.Judge(now, &ch.path, s.paths, n.ParentQueue(), n.Full().Rate)
 	if lowered && !congested {
 		n.Counters.Yields++
 		n.Rounds.Now(now)
@@ -282,11 +300,18 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	return congested
 }
 
-// paths lists the paths to the children that are thought to be alive.
+// paths lists the paths to the children of both pictures that are thought to be alive.
 func (s *sender) paths(yield func(*lane.Path) bool) {
+	if s.ownPaths(yield) && s.twin != nil {
+		s.twin.ownPaths(yield)
+	}
+}
+
+func (s *sender) ownPaths(yield func(*lane.Path) bool) bool {
 	for _, ch := range s.children.list {
 		if !ch.suspect() && !yield(&ch.path) {
-			return
+			return false
 		}
 	}
+	return true
 }

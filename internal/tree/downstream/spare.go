@@ -73,11 +73,11 @@ func (cs *Children) unused(now unit.Instant) int {
 }
 
 // room returns the slots that an orphan may have.
-func (cs *Children) room() int { return cs.node.SafeSlots() - cs.node.Account.Booked() }
+func (cs *Children) room() int { return cs.node.MostKept() - cs.node.Account.Booked() }
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {
-	return len(cs.list) > cs.node.SafeSlots() && len(cs.list)-cs.count((*child).suspect) > cs.node.SafeSlots()
+	return len(cs.list) > cs.node.MostKept() && len(cs.list)-cs.count((*child).suspect) > cs.node.MostKept()
 }
 
 func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }

@@ -44,9 +44,7 @@ func (st *Subtree) Totals() wire.Totals { return st.totals }
 func (st *Subtree) Fed() int { return st.children.count((*child).counts) }
 
 // SpareUpload returns the upload that the children leave.
-func (st *Subtree) SpareUpload() unit.Rate {
-	return st.node.Uplink.Capacity() - st.node.Rate.Times(tuning.WireCost*float64(st.children.Len()))
-}
+func (st *Subtree) SpareUpload() unit.Rate { return st.node.SpareUpload() }
 
 // SetDesk says how many permits a second the node wants to hand out, and how many joiners a second it can answer.
 func (st *Subtree) SetDesk(demand wire.ByClass[float64], room int) {
@@ -119,7 +117,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	}
 	for class := range nat.ServedBy(&self.Contact).All {
 		if c := &t.Classes[class]; self.Reachable() && !n.Position.OnTrial {
-			c.Usual, c.Fed, c.Room = t.Slots, fed, uint32(self.Room)
+			c.Usual, c.Fed, c.Room, c.Free = t.Slots, fed, uint32(self.Room), uint32(self.Free)
 		}
 	}
 	st.children.sort()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -13,12 +14,13 @@ type Account struct {
 	// Cost is the least that keeps one child at the stream's pace. The node sets it, and all its leases follow.
 	Cost unit.Rate
 	// Slots is how many children the node takes for good, with its margins. The node sets it.
-	// When it falls below what it was at a grant, the upload has really gone.
 	Slots int
+	// Alone is what Slots would be if no other account had leases. When it falls below what it was at a grant, the upload has really gone.
+	Alone int
 	// Shortages counts the evictions.
 	Shortages int
 
-	leases int
+	leases, counted int
 }
 
 // Open adds an account to the ledger.
@@ -26,6 +28,11 @@ func (b *Ledger) Open() *Account {
 	a := &Account{Ledger: b}
 	b.accounts = append(b.accounts, a)
 	return a
+}
+
+// Close takes an account that has no leases out of its ledger.
+func (a *Account) Close() {
+	a.Ledger.accounts = slices.DeleteFunc(a.Ledger.accounts, func(other *Account) bool { return other == a })
 }
 
 // Terms say where the room for a new lease comes from.
@@ -52,7 +59,7 @@ func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, hold
 	case rank.Claim == Plain && terms == OnCredit:
 		rank.Claim = Borrowed
 	}
-	l.account, l.rank, l.terms, l.since, l.fitted = a, rank, terms, now, a.Slots
+	l.account, l.rank, l.terms, l.since, l.fitted = a, rank, terms, now, a.Alone
 	a.Ledger.leases = append(a.Ledger.leases, l)
 	a.leases++
 	switch terms {
@@ -65,6 +72,7 @@ func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, hold
 	case Pressing:
 		holder.Press(now)
 	}
+	a.counted = a.Booked()
 }
 
 // Beside returns what the ledger's other accounts draw, and how many leases they have. It may be called on a nil Account.
@@ -79,6 +87,12 @@ func (a *Account) Beside() (rate unit.Rate, leases int) {
 	}
 	return rate, leases
 }
+
+// Leases returns how many leases the account has, in any state.
+func (a *Account) Leases() int { return a.leases }
+
+// Counted returns what Booked was after the last Grant, End or Settle. It takes no look at the leases.
+func (a *Account) Counted() int { return a.counted }
 
 // Booked returns how many of the account's leases count against the budget.
 func (a *Account) Booked() (count int) {

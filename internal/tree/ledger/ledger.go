@@ -65,6 +65,9 @@ func (b *Ledger) Settle(now unit.Instant) {
 			l.Evict(now)
 		}
 	}
+	for _, a := range b.accounts {
+		a.counted = a.Booked()
+	}
 }
 
 // review ends the invitations and searches that have had their time, and the loans that are no longer needed.
@@ -123,7 +126,7 @@ func (b *Ledger) nextToGo(gone bool) *Lease {
 
 // uploadHasGone reports whether a node has fewer slots than when it took one of its children.
 func (b *Ledger) uploadHasGone() bool {
-	return !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account.Slots < l.fitted })
+	return !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account.Alone < l.fitted })
 }
 
 func (b *Ledger) highest(match func(*Lease) bool) *Lease { return b.pick(1, match) }

@@ -29,7 +29,13 @@ type Node struct {
 	// Rate is the stream's. It is zero until known.
 	Rate unit.Rate
 
-	Uplink    lane.Uplink
+	// Twin is the process's node in the other picture's tree, or nil.
+	Twin *Node
+	// Retiring says that a small node takes no more children, and will leave its tree once it has none.
+	Retiring  bool
+	allotment allotment
+
+	Uplink    *lane.Uplink
 	Conns     conn.Table
 	Position  Position
 	Bulletins Bulletins
@@ -38,7 +44,7 @@ type Node struct {
 	Entries   EntryList
 	Stamps    stamp.Batcher
 	Counters  Counters
-	// Account holds the children's leases, in a ledger that other nodes of the process may share.
+	// Account holds the children's leases, in a ledger that the twin shares.
 	Account *ledger.Account
 	// Line tells the node's line from others at its public address.
 	Line wire.Line

@@ -12,6 +12,8 @@ type Limits struct {
 	// Reserve is the share of the upload that is not counted for slots.
 	Reserve            float64
 	MinSlots, MaxSlots int
+	// MaxChildren bounds the children of both pictures together.
+	MaxChildren int
 	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their assistant.
 	MaxClients int
 	// Lends says that the slots are only for viewers that must move, and not for joiners or climbers.
@@ -21,50 +23,78 @@ type Limits struct {
 // The limits of each kind of node.
 var (
 	LeafLimits    = Limits{}
-	BrowserLimits = Limits{MaxSlots: tuning.BrowserSlots, MaxClients: tuning.BrowserClients}
-	ViewerLimits  = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients}
-	OriginLimits  = Limits{Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots, MaxClients: 2 * tuning.MaxClients}
+	BrowserLimits = Limits{MaxSlots: tuning.BrowserSlots, MaxChildren: tuning.BrowserChildren, MaxClients: tuning.BrowserClients}
+	ViewerLimits  = Limits{MaxSlots: tuning.MaxSlots, MaxChildren: tuning.MaxSlots, MaxClients: tuning.MaxClients}
+	OriginLimits  = Limits{Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots, MaxChildren: tuning.MaxSlots, MaxClients: 2 * tuning.MaxClients}
 )
 
 // SlotsIn returns how many children an upload feeds if each takes cost times the stream's rate.
 func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
+	return n.slotsOf(upload.Times(1-n.Limits.Reserve), cost)
+}
+
+// slotsOf is SlotsIn for a rate that has no reserve to be taken off.
+func (n *Node) slotsOf(rate unit.Rate, cost float64) int {
 	if n.Rate == 0 || n.Conns.NAT.Traits().OverTCP {
 		return 0
 	}
-	return min(int(upload.Times(1-n.Limits.Reserve)/tuning.Feed(n.Rate, cost)), n.Limits.MaxSlots)
+	most := n.Limits.MaxSlots
+	if n.Small() {
+		most = n.Limits.MaxChildren
+	}
+	return min(int(rate/tuning.Feed(n.Rate, cost)), most)
 }
 
-// slotsAt is SlotsIn for the node's own upload, less what other nodes draw from the same ledger.
-func (n *Node) slotsAt(cost float64) int {
-	drawn, leases := n.Account.Beside()
-	slots := n.SlotsIn(n.Uplink.Capacity()-drawn.Times(cost/n.Tuning.FullCost/(1-n.Limits.Reserve)), cost)
-	return max(0, min(slots, n.Allowed(n.Limits.MaxSlots)-leases))
+// budget returns the upload that is counted for slots.
+func (n *Node) budget() unit.Rate { return n.Uplink.Capacity().Times(1 - n.Limits.Reserve) }
+
+// slotsBeside returns how many children the node's upload feeds beside so many of the twin's.
+func (n *Node) slotsBeside(others int, cost float64) int {
+	left := n.budget()
+	if others > 0 {
+		left -= tuning.Feed(n.Twin.Rate, min(cost, n.Tuning.SafeCost)) * unit.Rate(others)
+	}
+	return max(0, min(n.slotsOf(left, cost), n.Allowed(n.Limits.MaxChildren)-others))
+}
+
+// safeCost returns the least that the node counts for a child that it takes for good.
+func (n *Node) safeCost() float64 {
+	if n.Brimful {
+		return n.Tuning.FullCost
+	}
+	return n.Tuning.SafeCost
 }
 
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
-func (n *Node) UsualSlots() int { return n.slotsAt(n.Tuning.SlotCost) }
+func (n *Node) UsualSlots() int { return n.allotted(n.Tuning.SlotCost) }
 
-// SafeSlots returns the most that it takes for good: when room is short, and when viewers have lost their parent.
+// SafeSlots returns how many it takes when room is short, or those that it has if they are more and it can keep them.
 func (n *Node) SafeSlots() int {
-	cost := n.Tuning.SafeCost
-	if n.Brimful {
-		cost = n.Tuning.FullCost
+	slots := max(n.Limits.MinSlots, n.allotted(n.safeCost()))
+	if booked := n.Account.Counted(); booked > slots {
+		return min(booked, n.MostKept())
 	}
-	return max(n.Limits.MinSlots, n.slotsAt(cost))
+	return slots
+}
+
+// MostKept returns the most children that the node feeds for good, with the free room of both pictures. Only viewers that must move get that far.
+func (n *Node) MostKept() int {
+	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.safeCost()))
 }
 
 // MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
-	return max(n.SafeSlots(), n.slotsAt(n.Tuning.FullCost))
+	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.Tuning.FullCost))
 }
 
 // UpdateAccount gives the ledger the present budget, and the present cost of a child.
 func (n *Node) UpdateAccount() {
 	a := n.Account
-	a.Cost, a.Slots = tuning.Feed(n.Rate, n.Tuning.FullCost), n.SafeSlots()
-	a.Ledger.Budget = ledger.Budget{Least: n.Limits.MinSlots, Most: n.Allowed(n.Limits.MaxSlots), Unsure: n.Uplink.Unsure()}
+	a.Cost = tuning.Feed(n.Rate, n.Tuning.FullCost)
+	a.Slots, a.Alone = n.MostKept(), max(n.Limits.MinSlots, n.slotsBeside(0, n.safeCost()))
+	a.Ledger.Budget = ledger.Budget{Least: n.Full().Limits.MinSlots, Most: n.Allowed(n.Limits.MaxChildren), Unsure: n.Uplink.Unsure()}
 	if !n.Conns.NAT.Traits().OverTCP {
-		a.Ledger.Budget.Rate = n.Uplink.Capacity().Times(1 - n.Limits.Reserve)
+		a.Ledger.Budget.Rate = n.budget()
 	}
 }
 
@@ -75,16 +105,17 @@ func (n *Node) Wanted() bool {
 
 // Slots returns how many it takes now.
 func (n *Node) Slots() int {
-	if n.Position.Tight {
-		return n.SafeSlots()
+	cost := n.Tuning.SlotCost
+	if n.Position.Tight || n.Small() {
+		cost = n.safeCost()
 	}
-	return max(n.Limits.MinSlots, n.UsualSlots())
+	return max(n.Limits.MinSlots, n.allotted(cost))
 }
 
 // Allowed returns slots, or MostChildren if that is less.
 func (n *Node) Allowed(slots int) int {
-	if n.MostChildren == nil {
-		return slots
+	if most := n.Full().MostChildren; most != nil {
+		return min(slots, *most)
 	}
-	return min(slots, *n.MostChildren)
+	return slots
 }

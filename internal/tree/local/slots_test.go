@@ -5,28 +5,53 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tuning"
 )
 
-func TestNodesOnOneLedgerOfferOnlyWhatTheOtherLeaves(t *testing.T) {
-	var shared ledger.Ledger
-	node := func(rate unit.Rate) *Node {
-		n := &Node{Tuning: &tuning.Default, Limits: &ViewerLimits, Rate: rate, Account: shared.Open()}
-		n.Conns.NAT = nat.New(identity.ID{}, wire.Open)
-		n.Uplink.Declare(6 * unit.Mbps)
-		n.UpdateAccount()
-		return n
+// twins returns the two nodes of a peer in a tight tree, which is asked to keep the given share of its whole slots.
+func twins(upload unit.Rate, share float64) (full, small *Node) {
+	full = &Node{Tuning: &tuning.Default, Limits: &ViewerLimits, Rate: 2 * unit.Mbps, Account: new(ledger.Ledger).Open(), Uplink: new(lane.Uplink)}
+	full.Conns.NAT, full.Position.Tight = nat.New(identity.ID{}, wire.Open), true
+	full.Uplink.Declare(upload)
+	small = &Node{Tuning: full.Tuning, Limits: full.Limits, Rate: 300 * unit.Kbps}
+	small.Conns.Picture = chunk.Small
+	small.Pair(full)
+	var m wire.SignedBulletin
+	m.Kept.SetShare(wire.StrictIPv4, share)
+	full.Allot(&m)
+	return full, small
+}
+
+func feed(n *Node, children int) {
+	for range children {
+		n.Account.Grant(1, new(ledger.Lease), ledger.Rank{}, ledger.InBudget, nil)
 	}
-	full, small := node(2*unit.Mbps), node(300*unit.Kbps)
-	full.Account.Grant(1, new(ledger.Lease), ledger.Rank{}, ledger.InBudget, nil)
-	for range 5 {
-		small.Account.Grant(1, new(ledger.Lease), ledger.Rank{}, ledger.InBudget, nil)
-	}
-	// Alone they would have 2 and 17.
-	if full.SafeSlots() != 1 || small.SafeSlots() != 10 {
-		t.Errorf("they have %d and %d slots", full.SafeSlots(), small.SafeSlots())
+}
+
+func TestTwinsDivideOneUpload(t *testing.T) {
+	// 10 Mbps is four whole slots, and a remainder of two small ones.
+	for _, test := range []struct {
+		name                string
+		share               float64
+		full, small         int // children
+		slots, mostOfEither [2]int
+	}{
+		{"the small picture gets the remainder", 0, 0, 0, [2]int{4, 2}, [2]int{4, 28}},
+		{"and the whole slots that are kept", 0.5, 0, 0, [2]int{2, 15}, [2]int{4, 28}},
+		{"but none that a viewer holds", 0.5, 4, 0, [2]int{2, 2}, [2]int{4, 2}},
+		{"a slot that small orphans have broken takes no joiner of either picture", 0, 3, 4, [2]int{3, 2}, [2]int{3, 9}},
+	} {
+		full, small := twins(10*unit.Mbps, test.share)
+		feed(full, test.full)
+		feed(small, test.small)
+		slots, most := [2]int{full.Slots(), small.Slots()}, [2]int{full.MostKept(), small.MostKept()}
+		if slots != test.slots || most != test.mostOfEither {
+			t.Errorf("%s: they have %v slots, and %v for orphans", test.name, slots, most)
+		}
 	}
 }

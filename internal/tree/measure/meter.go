@@ -56,7 +56,7 @@ type Meter struct {
 }
 
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
-func New(node *local.Node, viewer Viewer) Meter { return Meter{node: node, viewer: viewer} }
+func New(node *local.Node, viewer Viewer) *Meter { return &Meter{node: node, viewer: viewer} }
 
 // TimedBy reports whether a neighbour is timing this node.
 func (m *Meter) TimedBy(c *conn.Conn) bool {
@@ -115,10 +115,10 @@ func (m *Meter) Closed(c *conn.Conn) {
 	}
 }
 
-// Prove shows the parent the upload that this node claims, with one short burst.
-func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
+// Prove shows the parent the upload that this node claims, with one short burst. stream is the rate of the parent's picture.
+func (m *Meter) Prove(now unit.Instant, parent *conn.Conn, stream unit.Rate) {
 	if upload := m.node.Uplink.Line(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
-		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, min(upload, m.top()), parent.Reorder())
+		m.prober = lane.NewProof(now, m.nextRound(), stream, min(upload, m.topFor(stream)), parent.Reorder())
 		m.partner, m.proving, m.provedAt = parent, true, now
 	}
 }
@@ -162,9 +162,11 @@ func (m *Meter) sendProbe(now unit.Instant, to *conn.Conn, probe *wire.Probe, ra
 }
 
 // top returns the most that is measured against one partner.
-func (m *Meter) top() unit.Rate {
+func (m *Meter) top() unit.Rate { return m.topFor(m.node.Rate) }
+
+func (m *Meter) topFor(stream unit.Rate) unit.Rate {
 	n := m.node
-	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.ProbedSlots + 1)))
+	return n.Uplink.Capped(stream.Times(n.Tuning.SafeCost * (tuning.ProbedSlots + 1)))
 }
 
 func (m *Meter) start(now unit.Instant) {
@@ -236,7 +238,7 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	m.misses, m.best = 0, max(m.best, upload)
 	m.doubted = !ample && upload < m.best.Times(tuning.DoubtBelow)
 	// A partner that was stalled makes a figure too low. Checking a low one costs only a few datagrams.
-	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
+	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil && n.Twin == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
 		m.repeatLater(now)
 	}
 	if m.second = first && !ample && n.Conns.NAT.Traits().Browser; m.second {

@@ -25,32 +25,23 @@ type nodes struct {
 	fullIntroduces func(from netip.AddrPort, m wire.Message) bool
 	network        conn.Network
 	config         tree.Config // of the last node that was made
-	mapped         netip.AddrPort
-	smallSent      int // bytes that the full picture's node has yet to be charged
 	quitting       bool
 }
 
 // smallEnv is the small node's tree.Env.
 type smallEnv struct {
 	playout.Sink
-	of *nodes
+	conn.Network
 }
-
-func (e smallEnv) Send(p *wire.Packet) {
-	e.of.smallSent += p.Size()
-	e.of.network.Send(p)
-}
-
-func (e smallEnv) Forget(local wire.ConnID) { e.of.network.Forget(local) }
 
 // smallConfig returns that of a new node in the small tree. Its seed differs from every earlier node's, and so do its permits.
-func (n *nodes) smallConfig(verifier chunk.Verifier, upload unit.Rate) tree.Config {
+func (n *nodes) smallConfig(verifier chunk.Verifier) tree.Config {
 	n.config.Seed = sha256.Sum256(n.config.Seed[:])
 	cfg := n.config
 	if verifier == nil {
 		verifier = chunk.Small.Verifier(cfg.Verifier)
 	}
-	cfg.Picture, cfg.Verifier, cfg.Upload = chunk.Small, verifier, upload
+	cfg.Picture, cfg.Verifier = chunk.Small, verifier
 	return cfg
 }
 
@@ -95,12 +86,6 @@ func (n *nodes) Done() bool { return n.Node.Done() && n.small == nil }
 
 // Woke implements tree.Node.
 func (n *nodes) Woke(now unit.Instant) { n.each(func(node tree.Node) { node.Woke(now) }) }
-
-// Mapped implements tree.Node.
-func (n *nodes) Mapped(now unit.Instant, addr netip.AddrPort) {
-	n.mapped = addr
-	n.each(func(node tree.Node) { node.Mapped(now, addr) })
-}
 
 // SetOrigins implements tree.Node.
 func (n *nodes) SetOrigins(addrs []netip.AddrPort) {

@@ -22,13 +22,9 @@ type Origin struct {
 	root    *tree.SmallRoot
 }
 
-// NewOrigin sets a share of the upload aside for the small picture, if cfg has one.
+// NewOrigin returns an origin that also sends the small picture, if cfg has one.
 func NewOrigin(now unit.Instant, cfg failover.BroadcasterConfig, env tree.Env) *Origin {
 	o := &Origin{cfg: tree.OriginConfig{Key: cfg.Key, Rate: cfg.SmallRate, Restarted: cfg.Restarted}}
-	if cfg.SmallRate != 0 {
-		o.cfg.Upload = cfg.Upload.Times(valuesOf(cfg.Config).SmallAtOrigin)
-		cfg.Upload -= o.cfg.Upload
-	}
 	o.Full = failover.NewBroadcaster(now, cfg, env)
 	o.nodes = nodes{Node: o.Full, network: env, config: cfg.Config}
 	return o
@@ -62,8 +58,8 @@ func (o *Origin) follow(now unit.Instant, acting *tree.Origin) {
 	}
 	o.fullIntroduces = acting.Introduces
 	broadcastNow := o.Full.Status(now).OriginNow
-	o.cfg.Config = o.smallConfig(nil, o.cfg.Upload)
-	o.root = acting.NewSmallRoot(broadcastNow, o.cfg, smallEnv{of: &o.nodes})
+	o.cfg.Config = o.smallConfig(nil)
+	o.root = acting.NewSmallRoot(broadcastNow, o.cfg, smallEnv{Network: o.network})
 	o.small, o.cfg.Restarted = onClock{o.root, broadcastNow.Sub(now)}, true
 }
 

@@ -22,7 +22,7 @@ type ViewerConfig struct {
 }
 
 // Viewer is the nodes of a viewer, keeper or relay. It is in the small picture's tree
-// while it lacks the full picture, and while it has upload that only the small one can use.
+// while it lacks the full picture, and while that tree needs its upload.
 type Viewer struct {
 	nodes
 	Full *tree.Viewer
@@ -31,7 +31,6 @@ type Viewer struct {
 	screen   screen
 	choice   choice
 	viewer   *tree.Viewer // the small node, or the last one
-	upload   unit.Rate    // that the small node was given
 	lookedAt unit.Instant
 	neededAt unit.Instant // when there was last a reason to be in the small tree
 }
@@ -64,9 +63,6 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 		v.config.MaxUpload = min(cmp.Or(limit, tuning.WatchingUpload), tuning.WatchingUpload)
 	}
 	v.Full.SetMaxUpload(now, v.config.MaxUpload)
-	if v.small != nil {
-		v.viewer.SetMaxUpload(now, v.config.MaxUpload)
-	}
 }
 
 // Played returns the newest chunk that was played in either picture, perhaps by an earlier process.
@@ -74,10 +70,6 @@ func (v *Viewer) Played() uint64 { return v.screen.shown }
 
 // Advance implements tree.Node.
 func (v *Viewer) Advance(now unit.Instant) unit.Instant {
-	if v.smallSent > 0 && v.cfg.Upload == 0 { // a declared upload has been split
-		v.Full.Charge(now, v.smallSent)
-	}
-	v.smallSent = 0
 	next := v.Full.Advance(now)
 	if now.Sub(v.lookedAt) >= tuning.QuickRound && v.cfg.Small != nil && !v.quitting {
 		v.lookedAt = now
@@ -87,54 +79,26 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	return min(next, v.advanceSmall(now), v.screen.advance(now))
 }
 
+// joinOrLeave keeps the viewer in the small tree while it has a reason to be there, and then until its children have found other parents.
 func (v *Viewer) joinOrLeave(now unit.Instant) {
-	offered := v.Full.HearsOfSmall()
-	if !offered && v.small == nil {
-		return
-	}
-	spare := v.spareUpload()
-	upload := max(spare, tuning.WatchingUpload)
-	if offered && (spare >= tuning.LeastSmallUpload && !v.saving() || v.wantsSmall(now)) {
+	if v.Full.HearsOfSmall() && (v.wantsSmall(now) || v.Full.OwesSmall()) {
 		v.neededAt = now
 	}
-	switch {
-	case v.small == nil && v.neededAt == now:
-		v.join(now, upload)
-	case v.small == nil:
-	case now.Sub(v.neededAt) > tuning.KeepSmallFor:
+	if v.small == nil {
+		if v.neededAt == now {
+			v.join(now)
+		}
+		return
+	}
+	unneeded := now.Sub(v.neededAt) > tuning.KeepSmallFor
+	v.viewer.Retire(unneeded)
+	if unneeded && !v.viewer.HasChildren() {
 		v.small.Quit(now)
-		v.share(0)
-	case upload < v.upload.Times(1-tuning.SmallUploadStep) || upload > v.upload.Times(1+tuning.SmallUploadStep):
-		v.viewer.SetUpload(upload)
-		v.share(upload)
 	}
 }
 
-// spareUpload returns what the small picture may have: a fixed share of a server's upload, and what is left of anybody else's.
-func (v *Viewer) spareUpload() unit.Rate {
-	values := valuesOf(v.config)
-	if v.cfg.Upload != 0 {
-		return v.cfg.Upload.Times(values.SmallAtServers)
-	}
-	return v.Full.Remainder().Times(values.SmallOfRemainder)
-}
-
-// share notes the small node's upload, and takes it out of a declared one.
-func (v *Viewer) share(small unit.Rate) {
-	v.upload = small
-	if v.cfg.Upload != 0 {
-		v.Full.SetUpload(v.cfg.Upload - small)
-	}
-}
-
-func (v *Viewer) join(now unit.Instant, upload unit.Rate) {
-	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier, upload), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Line: v.cfg.Line}
-	v.viewer = tree.NewViewer(now, cfg, smallEnv{smallSink{&v.screen}, &v.nodes})
+func (v *Viewer) join(now unit.Instant) {
+	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Line: v.cfg.Line}
+	v.viewer = v.Full.NewTwin(now, cfg, smallEnv{smallSink{&v.screen}, v.network})
 	v.small, v.fullIntroduces = v.viewer, v.Full.Introduces
-	v.share(upload)
-	if v.mapped.IsValid() {
-		v.small.Mapped(now, v.mapped)
-	}
 }
-
-func valuesOf(cfg tree.Config) *tuning.Values { return cmp.Or(cfg.Tuning, &tuning.Default) }

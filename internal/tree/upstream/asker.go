@@ -441,7 +441,7 @@ func (a *asker) putFirst(entry netip.AddrPort) {
 // observe takes the node's address as an answer gives it, and reports whether two peers have now seen it, which shows its NAT.
 // An entry peer is believed about the host only if it is the first to answer.
 func (a *asker) observe(now unit.Instant, q question, addr netip.AddrPort) (compared bool) {
-	own := &a.u.node.Conns.NAT
+	own := a.u.node.Conns.NAT
 	if a.observer.IsValid() && q.to != a.observer && nat.WayIn(new(own.Self()), addr.Addr()) != nil {
 		a.compared = true
 		if own.SeenByPeer(now, addr, false) && !q.toOrigin {

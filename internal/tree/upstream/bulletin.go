@@ -40,6 +40,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 		u.followBulletin()
 	}
 	if b.Signed != before {
+		u.node.Allot(b.Signed)
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
 	}

@@ -44,8 +44,11 @@ func (s *sharing) lineAddress() (own netip.Addr, origin netip.AddrPort) {
 
 func (s *sharing) round(now unit.Instant) {
 	n := s.u.node
+	if n.Small() { // its twin claims the line for both
+		return
+	}
 	own, origin := s.lineAddress()
-	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
+	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0 || n.Twin != nil && n.Twin.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
 	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
 	s.yields = s.yields && affordable

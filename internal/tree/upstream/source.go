@@ -25,7 +25,7 @@ func (s source) Behind(now unit.Instant) bool {
 
 // Deserted forgets an upload figure that has proved too high to feed anyone. Under a limit that feeds nobody, it has proved nothing.
 func (s source) Deserted(now unit.Instant) {
-	if u := &s.node.Uplink; !u.Declared() && (u.Limit == 0 || s.node.SlotsIn(u.Capped(u.Limit), s.node.Tuning.FullCost) > 0) {
+	if u := s.node.Uplink; !u.Declared() && (u.Limit == 0 || s.node.SlotsIn(u.Capped(u.Limit), s.node.Tuning.FullCost) > 0) {
 		s.node.Uplink.Measured(0, false)
 		s.claim.trustedSince = now
 		s.Meter.UploadFailed(now)

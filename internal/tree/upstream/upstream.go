@@ -23,7 +23,7 @@ import (
 
 // Upstream joins the parts of this package. It must not be copied after Init.
 type Upstream struct {
-	Meter measure.Meter
+	Meter *measure.Meter // the twin shares it
 	// Restocked takes the batches of permits that answer Restock.
 	Restocked func(now unit.Instant, batches []wire.Offer)
 	Notes     *notes.Reader // nil if nobody reads them here

@@ -1,0 +1,32 @@
+package downstream
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+)
+
+// Pair has the children of d and other, whose nodes are twins, take turns at their one uplink.
+func (d *Downstream) Pair(other *Downstream) {
+	d.twin, d.sender.twin = other, &other.sender
+	other.twin, other.sender.twin = d, &d.sender
+}
+
+// Unpair undoes Pair, once d has no children.
+func (d *Downstream) Unpair() { d.twin.twin, d.twin.sender.twin = nil, nil }
+
+// Feeds reports whether the node or its twin has children.
+func (d *Downstream) Feeds() bool {
+	return d.Children.Len() > 0 || d.twin != nil && d.twin.Children.Len() > 0
+}
+
+// tellUplink says how badly the uplink is needed, and lets a figure that was cut grow back. The full node speaks for both.
+func (d *Downstream) tellUplink(now unit.Instant) {
+	n := d.node
+	if n.Small() {
+		return
+	}
+	n.Uplink.Needed = n.Position.Tight && n.ParentQueue() <= lane.StrainQueue
+	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
+	n.Uplink.Starved = d.Children.backlogged(now) || d.twin != nil && d.twin.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
+	n.Uplink.Heal(now)
+}

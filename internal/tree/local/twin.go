@@ -1,0 +1,120 @@
+package local
+
+import (
+	"math"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tuning"
+)
+
+// A process that is in both pictures' trees has a node in each, and each is the other's twin. They have one uplink, one ledger and one
+// knowledge of the NAT. This file says how they divide the free room between their joiners. Orphans of either picture may have all of it.
+
+// allotment is what the origin has last asked this peer to keep for the small picture.
+type allotment struct {
+	share     float64   // of the whole slots
+	remainder unit.Rate // the least that is worth joining the small tree for; zero if none is
+	run       uint64
+	at        unit.Instant
+}
+
+// Pair makes n, which is new, the small twin of full.
+func (n *Node) Pair(full *Node) {
+	n.Twin, full.Twin = full, n
+	n.Uplink, n.Account = full.Uplink, full.Account.Ledger.Open()
+	n.Conns.Pair(&full.Conns)
+}
+
+// Unpair undoes Pair, once n has no children.
+func (n *Node) Unpair() {
+	n.Account.Close()
+	n.Twin.Twin, n.Twin.Conns.Twin = nil, nil
+}
+
+// Small reports whether the node is in the small picture's tree.
+func (n *Node) Small() bool { return n.Conns.Picture == chunk.Small && n.Twin != nil }
+
+// Full returns the process's node in the full picture's tree.
+func (n *Node) Full() *Node {
+	if n.Small() {
+		return n.Twin
+	}
+	return n
+}
+
+// Allot takes the share that a bulletin of either tree asks for, unless a later one has come.
+func (n *Node) Allot(m *wire.SignedBulletin) {
+	a := &n.Full().allotment
+	if m.Run == a.run && m.Time < a.at {
+		return
+	}
+	*a = allotment{share: m.Kept.Share(nat.ServedBy(new(n.Conns.NAT.Self()))), remainder: m.Kept.Remainder, run: m.Run, at: m.Time}
+}
+
+// OwesSmall reports whether the small picture's tree needs upload of this node's, which must be the full one.
+func (n *Node) OwesSmall() bool {
+	cost := n.Tuning.SafeCost
+	whole := n.slotsBeside(0, cost)
+	remainder := n.budget() - tuning.Feed(n.Rate, cost)*unit.Rate(whole)
+	wanted := n.allotment.remainder != 0 && remainder >= n.allotment.remainder && n.Allowed(n.Limits.MaxChildren) > whole
+	return n.kept(whole) > 0 || wanted && !nat.NeedsOpen(new(n.Conns.NAT.Self()))
+}
+
+// kept returns how many of so many whole slots the full node leaves to the small picture. Each viewer rounds by a lot of its own,
+// so that a crowd of small relays keeps the share that is asked for. The origin may be the only relay, so it rounds up.
+func (n *Node) kept(whole int) int {
+	exact := n.allotment.share * float64(whole)
+	if n.Position.IsRoot() {
+		return max(0, min(int(math.Ceil(exact)), whole-n.Limits.MinSlots))
+	}
+	return int(exact + float64(uint16(n.ID.Rest))/(1<<16))
+}
+
+// allotted returns the slots of the node's own picture. The full one has the whole slots that are not kept, and the small one all the rest.
+func (n *Node) allotted(cost float64) int {
+	if !n.Small() {
+		whole := n.slotsBeside(0, cost)
+		if n.Twin == nil && n.allotment.share == 0 {
+			return whole
+		}
+		return min(whole-n.kept(whole), n.slotsBeside(n.twinsChildren(), cost))
+	}
+	if n.Retiring {
+		return 0
+	}
+	full := n.Twin
+	whole := full.slotsBeside(0, full.safeCost())
+	return n.slotsBeside(max(whole-full.kept(whole), full.Limits.MinSlots, n.twinsChildren()), cost)
+}
+
+func (n *Node) twinsChildren() int {
+	if n.Twin == nil {
+		return 0
+	}
+	return n.Twin.Account.Counted()
+}
+
+// SpareUpload returns the upload that the children of both pictures leave.
+func (n *Node) SpareUpload() unit.Rate {
+	spare := n.Uplink.Capacity() - n.streaming()
+	if n.Twin != nil {
+		spare -= n.Twin.streaming()
+	}
+	return spare
+}
+
+func (n *Node) streaming() unit.Rate {
+	return n.Rate.Times(tuning.WireCost * float64(n.Account.Leases()))
+}
+
+// ParentQueue returns the longer of the delays that the process's datagrams meet on the way to its parents.
+func (n *Node) ParentQueue() time.Duration {
+	if n.Twin == nil {
+		return n.Position.Queue
+	}
+	return max(n.Position.Queue, n.Twin.Position.Queue)
+}

@@ -1,0 +1,116 @@
+// Package reserve decides how much of the audience's upload is kept for the small picture.
+//
+// Nobody is moved down for a joiner, so small room must be there before the crowd is. The origin compares the free small slots that the
+// summaries count with those that it wants, and asks for a share of every relay's whole slots in the bulletin. Its work is the same for any audience.
+// The package has no I/O and no clock. journal/small-room.md has the measurements.
+package reserve
+
+import (
+	"math"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+const (
+	// leastFree is the number of small slots that are kept free for the first who come.
+	leastFree = 4
+	// growthMemory is about the time over which the growth of the audience is averaged.
+	growthMemory = 3 * time.Second
+	// takesEffect is about how long a new share needs to go down the trees, and the counts that follow from it to come back.
+	takesEffect = 5 * time.Second
+	// gain is the part of the lacking slots that is asked for at once. With more, the share would swing.
+	gain = 0.7
+)
+
+// Reserve steers the share. Its exported fields must be set.
+type Reserve struct {
+	Values *tuning.Values
+
+	classes    [wire.ReachClassCount]class
+	remainders bool
+}
+
+// Tree is one picture's tree, as its root counts it.
+type Tree struct {
+	Rate    unit.Rate
+	Classes wire.ByClass[wire.ClassTotals]
+}
+
+// class is the state for the relays that one class of viewers can reach.
+type class struct {
+	settled  float64 // the share that the present counts show
+	arrivals growth  // of its viewers, in both trees
+	overflow growth  // of its small viewers, less the free full slots
+}
+
+// growth follows how fast a count rises, per second.
+type growth struct{ last, rate float64 }
+
+func (g *growth) note(since time.Duration, count float64) {
+	g.rate += (count - g.last - g.rate*since.Seconds()) / growthMemory.Seconds()
+	g.last = count
+}
+
+// Round takes both trees' counts, and returns what the bulletins should ask for.
+func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept) {
+	smallSlot := tuning.Feed(small.Rate, r.Values.SafeCost)
+	perWhole := float64(tuning.Feed(full.Rate, r.Values.SafeCost)) / float64(smallSlot)
+	var wanted, supply [wire.ReachClassCount]float64
+	for c := range wire.ReachClassCount {
+		f, s := &full.Classes[c], &small.Classes[c]
+		wanted[c] = r.wanted(since, c, f, s)
+		supply[c] = float64(f.Fed+f.Free)*perWhole + float64(s.Fed+s.Free)
+	}
+	for c := range wire.ReachClassCount {
+		lacking := -float64(small.Classes[c].Free)
+		for other := range wire.ReachClassCount {
+			if wanted[c] > 0 && supply[other] <= supply[c] { // a class that reaches fewer relays has its room among this one's
+				lacking += wanted[other]
+			}
+		}
+		if lacking < 0 { // a whole slot is given back only if the rest is enough
+			lacking = min(0, lacking+perWhole)
+		}
+		kept.SetShare(c, r.classes[c].steer(since, lacking/max(supply[c], 1)))
+	}
+	if r.needsRemainders(full) {
+		kept.Remainder = smallSlot.Times(r.Values.LeastRemainder)
+	}
+	return kept
+}
+
+// wanted returns how many small slots should be free for a class: for its orphans, and for the joiners that the full picture will have no room for.
+func (r *Reserve) wanted(since time.Duration, c wire.ReachClass, full, small *wire.ClassTotals) float64 {
+	state, viewers := &r.classes[c], float64(full.Viewers+small.Viewers)
+	state.arrivals.note(since, viewers)
+	state.overflow.note(since, float64(small.Viewers)-float64(full.Free))
+	spare, ahead, least := r.Values.SmallSpare, r.Values.SmallAhead, 0.0
+	if c == wire.StrictIPv4 {
+		spare, ahead, least = r.Values.StrictSpare, r.Values.StrictAhead, leastFree
+	}
+	coming := min(max(0, min(state.arrivals.rate, state.overflow.rate))*ahead.Seconds(), 4*viewers)
+	return least + spare*float64(small.Viewers) + max(0, spare*float64(full.Viewers)+coming-float64(full.Free))
+}
+
+// steer returns the share to ask for, given the part of the supply that is lacking.
+func (c *class) steer(since time.Duration, lacking float64) float64 {
+	share := min(max(c.settled+gain*lacking, 0), 1)
+	c.settled += (share - c.settled) * (1 - math.Exp(-since.Seconds()/takesEffect.Seconds()))
+	return share
+}
+
+// needsRemainders reports whether whole slots are scarce for the class that most are in. Until then, a few relays' whole slots carry the
+// small picture at no cost to anyone, while remainders would have most of the audience download it.
+func (r *Reserve) needsRemainders(full *Tree) bool {
+	var most wire.ClassTotals
+	for _, c := range full.Classes {
+		if c.Viewers > most.Viewers {
+			most = c
+		}
+	}
+	r.remainders = most.Room < most.Fed/3 || r.remainders && most.Room < most.Fed
+	return r.remainders
+}
