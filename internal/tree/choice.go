@@ -16,3 +16,12 @@ func (v *Viewer) LineIsSlow(now unit.Instant) bool { return v.up.LineIsSlow(now)
 
 // Lag returns Status.Lag, at less cost.
 func (v *Viewer) Lag(now unit.Instant) time.Duration { return v.player.Lag(now) }
+
+// AtRisk reports whether the viewer has played, and may well lose a second that the origin has sent.
+func (v *Viewer) AtRisk(now unit.Instant) bool { return v.up.AtRisk(now) }
+
+// StandInFor has the small picture's viewer begin where the full one has stopped. Neither then plays what the other knows to be from off air.
+func (v *Viewer) StandInFor(now unit.Instant, full *Viewer) {
+	v.player.StandInFor(now, &full.player)
+	v.up.ExemptFromWitnessing() // the origins choose between themselves by the full picture
+}

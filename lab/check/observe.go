@@ -129,7 +129,7 @@ func (c *Checker) Observe(o Observation) {
 	p := c.procs[o.Proc]
 	t := p.trackOf(o.Picture)
 	if o.Picture == chunk.Small {
-		p.coverByFull()
+		p.coverByFull(o.Seq)
 	}
 	switch o.Kind {
 	case SawState:
@@ -142,7 +142,7 @@ func (c *Checker) Observe(o Observation) {
 	case SawChunk:
 		measured := c.measured(o.At) && o.At <= c.end
 		t.chunk(o)
-		p.show(o, measured)
+		p.show(o)
 		if measured {
 			p.played += int64(o.Size)
 		}

@@ -44,34 +44,53 @@ func (p *process) dark(index int) bool {
 	return !p.playedInTime(index) && (p.small == nil || !p.small.playedInTime(index))
 }
 
-// screen is what a player that takes both pictures has shown: each number in the picture that brought it first.
+// screen is the newest number that a process has played in either picture.
 type screen struct {
-	lit      bool
-	picture  chunk.Picture
-	seq      uint64
-	switches int // from measure_from_s
+	lit bool
+	seq uint64
 }
 
-// show puts a played chunk on the screen. The full picture may bring a number that the small one has
-// shown, because it must be whole for those who read it alone. The small one has no such reason.
-func (p *process) show(o Observation, measured bool) {
-	s := &p.screen
-	if s.lit && o.Seq <= s.seq {
-		if o.Picture == chunk.Small && s.picture == chunk.Full {
-			p.small.violate(NotRising, o.At, "played %d after %d of the full picture", o.Seq, s.seq)
+// show puts a played chunk on the screen. The full picture may bring a second that the small one has shown, because
+// it must be whole for those who read it alone. The small one has no such reason, since each of the lab's chunks is a keyframe.
+func (p *process) show(o Observation) {
+	if o.Picture == chunk.Small && p.lag(o.Index) != 0 {
+		p.small.violate(NotRising, o.At, "played the source's chunk %d as %d, which the full picture had shown", o.Index, o.Seq)
+	}
+	p.screen = screen{true, max(p.screen.seq, o.Seq)}
+}
+
+// switches counts the changes of picture within a span, for a player that shows each second in the picture that brought it first.
+func (p *process) switches(within span) (count int) {
+	if p.small == nil {
+		return 0
+	}
+	var last *track
+	for index := firstChunkFrom(p.life.from - liveLimit); index < max(p.nextIndex(), p.small.nextIndex()); index++ {
+		first := &p.track
+		if small := p.small.lag(index); small != 0 && small <= cmp.Or(p.lag(index), small) {
+			first = p.small
 		}
+		if first.lag(index) == 0 {
+			continue
+		}
+		if at := Due(index) + first.lag(index); last != nil && first != last && at >= within.from && at <= within.to {
+			count++
+		}
+		last = first
+	}
+	return count
+}
+
+// coverByFull spares the small picture a gap report for the numbers up to the newest that the full one has played before seq.
+// The full picture reports its own gaps, from its first chunk on.
+func (p *process) coverByFull(seq uint64) {
+	if len(p.numbering) == 0 || p.numbering[0].seq > p.small.covered+1 && !chunk.Follows(p.small.covered, p.numbering[0].seq) {
 		return
 	}
-	if s.lit && o.Picture != s.picture && measured {
-		s.switches++
-	}
-	s.lit, s.picture, s.seq = true, o.Picture, o.Seq
-}
-
-// coverByFull spares the small picture a gap report for the time in which the viewer was on the full one.
-func (p *process) coverByFull() {
-	if len(p.numbering) > 0 && p.numbering[0].seq <= p.small.covered+1 {
-		p.small.covered = max(p.small.covered, p.lastSeq)
+	for _, n := range p.numbering {
+		if n.seq < seq {
+			p.small.covered = max(p.small.covered, min(n.seq+uint64(n.count), seq)-1)
+		}
 	}
 }
 
@@ -170,7 +189,7 @@ func (lv live) reportPictures(r *report.Report, viewers []viewer) {
 		if lv.run.measured(v.alive.from) {
 			waits = append(waits, (min(v.firstPicture(), v.alive.to) - v.alive.from).Seconds())
 		}
-		switches += float64(v.screen.switches)
+		switches += float64(v.switches(span{lv.run.scenario.MeasureFrom.D(), lv.run.end}))
 		minutes += lv.minutesWatched(v, v.firstPicture())
 	}
 	r.FirstPictureS, r.SwitchesPerViewerMin = waitOf(waits), ratio(switches, minutes)

@@ -47,6 +47,11 @@ func (o *shownOffAir) outdates(s *chunk.Slice) bool {
 	return s.Run == o.run && s.Pos.Epoch() != o.epoch && !o.over && s.Time.Sub(o.To) < midChunk
 }
 
+// knowsOffAir reports whether the player has heard that a chunk was made while the broadcast was ended.
+func (p *Player) knowsOffAir(c *chunk.Chunk) bool {
+	return p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment())
+}
+
 // Refuse takes the chunks that a bulletin with the given date names as made off air. One that names none changes nothing.
 func (p *Player) Refuse(missed offair.Missed, signed unit.Instant) {
 	if missed.Last != 0 && missed != p.refused {

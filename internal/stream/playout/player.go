@@ -54,6 +54,8 @@ type Player struct {
 	announced announcement
 	offAir    shownOffAir
 	refused   offair.Missed
+	other     *Player      // the same viewer's in the other picture, or nil
+	resumeAt  unit.Instant // unless it is zero, the first chunk is to be the first that was signed after it
 	notes     *chunk.Slice
 	next      chunk.Pos // the first slice not yet looked at
 	wasHeld   bool      // when playWhole last ran
@@ -107,18 +109,31 @@ func (p *Player) Lateness(now unit.Instant) time.Duration {
 
 // Want returns the first slice that the viewer needs, or zero if it would rather skip ahead.
 func (p *Player) Want(now unit.Instant) chunk.Pos {
-	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && late > firstChunkLate+p.RepairTime {
+	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && p.resumeAt == 0 && late > firstChunkLate+p.RepairTime {
 		return 0
 	}
 	return p.Store.head
 }
 
-// WantFrom returns the signed time after which a chunk must begin for a viewer that has given up to play it. It is zero for any other, and for one that has played nothing yet.
+// WantFrom returns the signed time after which a chunk must begin for a viewer that has given up to play it. It is zero for any other, and for one that is to start at live.
 func (p *Player) WantFrom(now unit.Instant) unit.Instant {
-	if !p.Admitted() || p.Store.tip == nil || p.Want(now) != 0 {
+	if p.Want(now) != 0 {
 		return 0
 	}
+	if !p.Admitted() || p.Store.tip == nil {
+		return p.resumeAt
+	}
 	return p.Store.tip.Time.Add(p.Lateness(now) - resumeAge)
+}
+
+// StandInFor ties a player of the small picture to that of the full one. Until it has played, it asks
+// for the seconds from where that has stopped, as far as they can still be played in time.
+func (p *Player) StandInFor(now unit.Instant, full *Player) {
+	p.other, full.other, p.resumeAt = full, p, 0
+	if origin := full.Clock.Now(now); origin != 0 && full.Admitted() && !p.Admitted() && full.run == full.Clock.Run {
+		// A small chunk is signed only after its full one has ended.
+		p.resumeAt = max(full.signed.Add(3*midChunk), origin.Add(-keepAge))
+	}
 }
 
 // giveUp passes over the chunk that is too late, and keeps the later ones that have begun to come and can still be whole in time.
@@ -213,7 +228,11 @@ func (p *Player) playWhole(now unit.Instant) {
 // holdsBack reports whether the first chunk must wait. It passes over those that get old meanwhile, so that the viewer starts near live.
 func (p *Player) holdsBack(now unit.Instant) bool {
 	held := p.Held && !p.Admitted()
-	for (held || p.wasHeld) && p.next < p.Store.head && p.Clock.age(now, p.Store.At(p.next).Time) > heldFor {
+	oldest := heldFor
+	if p.resumeAt != 0 {
+		oldest = giveUpAfter
+	}
+	for (held || p.wasHeld) && p.next < p.Store.head && p.Clock.age(now, p.Store.At(p.next).Time) > oldest {
 		p.next++
 	}
 	p.wasHeld = held
@@ -244,7 +263,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment()) {
+	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.knowsOffAir(c) || p.other != nil && p.other.knowsOffAir(c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()

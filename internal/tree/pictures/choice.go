@@ -81,16 +81,33 @@ func (v *Viewer) SaveData(now unit.Instant, save bool) {
 func (v *Viewer) saving() bool { return v.choice.savingSince != 0 }
 
 // wantsSmall reports whether the viewer needs the small picture for its own screen.
-func (v *Viewer) wantsSmall(unit.Instant) bool {
-	return !v.cfg.Keeper && (v.saving() || v.screen.lacksFull())
+func (v *Viewer) wantsSmall(now unit.Instant) bool {
+	return v.screen.whole != nil || !v.cfg.Keeper && (v.screen.standsIn || v.lacksFull(now))
 }
 
-// choose gives the full picture up for a user who saves data, once the small one can take over.
+// lacksFull reports whether the full picture is not to be waited for.
+func (v *Viewer) lacksFull(now unit.Instant) bool {
+	switch state := v.screen.fullState; {
+	case v.saving() || state == playout.Queued:
+		return true
+	case state == playout.Ended:
+		return false
+	case !v.screen.admitted:
+		return v.Full.LineIsSlow(now)
+	}
+	return v.Full.AtRisk(now)
+}
+
+// choose lets the small picture onto the screen while the full one is lacking. It gives the full picture up for a user who saves data, once the small one can take over.
 func (v *Viewer) choose(now unit.Instant) {
+	if v.small != nil {
+		v.viewer.StandInFor(now, v.Full)
+		v.screen.need(v.lacksFull(now) || v.screen.awaitsKeyframe())
+	}
 	c := &v.choice
 	ready := c.forgoes || v.screen.fullState != playout.Live || now.Sub(c.savingSince) >= saveAnywayAfter ||
 		v.small != nil && v.screen.smallState == playout.Live && now.Sub(c.savingSince) >= tuning.HandOverTime
 	c.forgoes = v.saving() && v.Full.HearsOfSmall() && ready
-	c.forwent = c.forgoes || c.forwent && !v.screen.fullShows
+	c.forwent = c.forgoes || c.forwent && !v.screen.fullShows()
 	v.Full.Forgo(c.forgoes)
 }

@@ -3,6 +3,7 @@ package pictures
 import (
 	"cmp"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/stream/chunk"
@@ -13,67 +14,95 @@ import (
 // Unused is the small picture's state once the full one has taken its place.
 const Unused playout.State = "unused"
 
-// screen passes on all of the full picture, and of the small one only the seconds that the full one has not reached.
-// A player that shows each number in the picture that brings it first thus sees every number once, or is told of its gap.
+// maxSpare bounds the small chunks that are kept in case the full ones do not come. An older one could not be played in time.
+const maxSpare = 8
+
+// screen passes on all of the full picture at once, and of the small one the seconds that a player could not show in full.
+//
+// A player can change to the full picture only at a keyframe that the small one has not reached. The small picture runs
+// about a second behind, so its last seconds may be passed on after the full chunk that follows them.
 type screen struct {
 	full, small playout.Sink
+	whole       playout.Sink // takes all of the small picture; usually nil
 
-	shown       uint64 // the newest number, in either picture
-	fullShows   bool   // it was the full picture's
-	smallPlayed bool   // the small picture has been on the screen
-	fullState   playout.State
-	smallState  playout.State // as its node says
-	told        playout.State // as the small sink last heard
+	shown      uint64 // the newest number, in either picture
+	admitted   bool   // the full picture has played
+	fullState  playout.State
+	smallState playout.State // as its node says
+	told       playout.State // as the small sink last heard
 
-	// The small picture runs a second or two behind. So when the full one first comes, what it plays is held until
-	// the small one has got there, and the change skips nothing. Later a hold could make its word that it is live untrue.
-	admitted  bool
-	held      []func()
-	heldFrom  uint64 // the first number that is held
-	heldUntil unit.Instant
+	// A player can show the full chunks from upAt to lastFull. upAt is zero while the small picture has the newest second.
+	upAt     uint64
+	lastFull place
+	// The small sink has been told all that it needs up to lastSmall.
+	lastSmall   place
+	smallPlayed bool
+	standsIn    bool         // the small picture has been played since the full one last took over
+	fillUntil   unit.Instant // until when it may still bring the seconds before upAt
+
+	needed bool           // the full picture is not to be waited for
+	spare  []*chunk.Chunk // small chunks beyond lastFull, while it is
 }
 
-// lacksFull reports whether the viewer waits for the full picture, or has lost it.
-func (s *screen) lacksFull() bool {
-	return s.fullState == playout.Queued || s.fullState == playout.Behind || !s.fullShows && s.told != Unused
+// place is where a chunk lies in the source.
+type place struct {
+	chunk.Moment
+	run uint64
 }
 
-// smallShows reports whether the newest second was the small picture's.
-func (s *screen) smallShows() bool { return s.smallPlayed && !s.fullShows }
+func placeOf(c *chunk.Chunk) place { return place{c.Moment(), c.Run} }
 
-// advance ends a hold that has lasted too long, and returns when to call it next.
+// precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
+func (p place) precedes(c *chunk.Chunk) bool {
+	return c.Seq > p.Seq && (c.Run != p.run || !c.Moment().Repeats(p.Moment))
+}
+
+// fullShows reports whether the full picture has the newest second.
+func (s *screen) fullShows() bool { return s.upAt != 0 }
+
+// smallShows reports whether the small one has it.
+func (s *screen) smallShows() bool { return s.smallPlayed && !s.fullShows() }
+
+// awaitsKeyframe reports whether the full picture has gone on after a gap with chunks that cannot be decoded.
+func (s *screen) awaitsKeyframe() bool { return s.fullShows() && s.shown > s.lastFull.Seq }
+
+// need says whether the small picture is to bring the seconds that the full one has not brought yet.
+func (s *screen) need(needed bool) {
+	s.needed = needed
+	if !needed {
+		return
+	}
+	for _, c := range s.spare {
+		s.offerSmall(c)
+	}
+	s.spare = nil
+}
+
+// advance gives up on the small picture's last seconds when they are overdue, and returns when to call it next.
 func (s *screen) advance(now unit.Instant) unit.Instant {
-	if s.held == nil {
+	if !s.standsIn || !s.fullShows() {
 		return unit.Never
 	}
-	s.heldUntil = cmp.Or(s.heldUntil, now.Add(tuning.AwaitSmallFor))
-	if now < s.heldUntil {
-		return s.heldUntil
+	s.fillUntil = cmp.Or(s.fillUntil, now.Add(tuning.AwaitSmallFor))
+	if now < s.fillUntil {
+		return s.fillUntil
 	}
-	s.release()
+	s.retireSmall()
 	return unit.Never
 }
 
-// holdOnlyIfLive takes either picture's state. A report of trouble must not wait, and a picture in trouble is not worth waiting for.
-func (s *screen) holdOnlyIfLive(state playout.State) {
-	if s.held != nil && state != playout.Live {
-		s.release()
+// retireSmall ends the small picture's turn, and reports the seconds before upAt that it has not brought.
+func (s *screen) retireSmall() {
+	if s.standsIn {
+		s.reportSmallGap(s.upAt)
 	}
+	s.standsIn, s.fillUntil, s.lastSmall = false, 0, s.lastFull
+	s.tellSmall(Unused)
 }
 
-func (s *screen) release() {
-	held := s.held
-	s.held, s.heldUntil = nil, 0
-	s.reportSmallGap(s.heldFrom)
-	for _, event := range held {
-		event()
-	}
-}
-
-// reportSmallGap tells of the numbers between the newest one shown and the next.
 func (s *screen) reportSmallGap(next uint64) {
-	if s.shown != 0 && next > s.shown+1 {
-		s.small.Gap(s.shown+1, next-1)
+	if last := s.lastSmall.Seq; last != 0 && next > last+1 {
+		s.small.Gap(last+1, next-1)
 	}
 }
 
@@ -84,12 +113,50 @@ func (s *screen) tellSmall(state playout.State) {
 	}
 }
 
-func (s *screen) passFull(event func()) {
-	if s.held == nil {
-		event()
-	} else {
-		s.held = append(s.held, event)
+func (s *screen) noteFull(c *chunk.Chunk) {
+	s.admitted, s.shown = true, max(s.shown, c.Seq)
+	switch {
+	case s.fullShows() && chunk.Follows(s.lastFull.Seq, c.Seq):
+		s.lastFull = placeOf(c)
+	case c.Flags&chunk.Keyframe != 0 && s.lastSmall.precedes(c):
+		first := !s.fullShows() && !s.smallPlayed
+		if s.fullShows() {
+			s.retireSmall()
+		}
+		s.upAt, s.lastFull = c.Seq, placeOf(c)
+		if first || chunk.Follows(s.lastSmall.Seq, c.Seq) {
+			s.retireSmall()
+		}
 	}
+}
+
+func (s *screen) offerSmall(c *chunk.Chunk) {
+	switch {
+	case !s.lastSmall.precedes(c):
+	case !s.fullShows():
+		s.passSmall(c)
+	case c.Seq < s.upAt:
+		s.passSmall(c)
+		if chunk.Follows(c.Seq, s.upAt) {
+			s.retireSmall()
+		}
+	case !s.lastFull.precedes(c):
+		s.retireSmall()
+		s.spare = nil
+	case s.needed:
+		s.retireSmall()
+		s.upAt = 0
+		s.passSmall(c)
+	default:
+		s.spare = bounded.Push(s.spare, c, maxSpare)
+	}
+}
+
+func (s *screen) passSmall(c *chunk.Chunk) {
+	s.tellSmall(s.smallState)
+	s.reportSmallGap(c.Seq)
+	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = placeOf(c), max(s.shown, c.Seq), true, true
+	s.small.Play(c)
 }
 
 // fullEnv is the full node's tree.Env.
@@ -101,55 +168,46 @@ type fullEnv struct {
 type fullSink struct{ *screen }
 
 func (s fullSink) State(state playout.State) {
+	if s.fullState == "" { // its first word comes before any chunk
+		s.lastSmall.Seq = s.shown
+	}
 	s.fullState = state
-	s.passFull(func() { s.full.State(state) })
-	s.holdOnlyIfLive(state)
+	s.full.State(state)
 }
 
-func (s fullSink) Gap(from, to uint64) { s.passFull(func() { s.full.Gap(from, to) }) }
+func (s fullSink) Gap(from, to uint64) { s.full.Gap(from, to) }
 
 func (s fullSink) Play(c *chunk.Chunk) {
-	if s.held == nil && s.told != Unused && s.shown != 0 && c.Seq > s.shown+1 {
-		s.held, s.heldFrom = []func(){}, c.Seq
-		if s.admitted || s.told != playout.Live {
-			s.release()
-		}
+	// The seconds that the full picture has skipped will never come.
+	if s.fullShows() && !chunk.Follows(s.lastFull.Seq, c.Seq) {
+		s.need(true)
 	}
-	s.admitted = true
-	s.passFull(func() {
-		s.full.Play(c)
-		if c.Seq > s.shown {
-			s.shown, s.fullShows = c.Seq, true
-			s.tellSmall(Unused)
-		}
-	})
+	s.full.Play(c)
+	s.noteFull(c)
 }
 
 type smallSink struct{ *screen }
 
 func (s smallSink) State(state playout.State) {
+	if s.whole != nil {
+		s.whole.State(state)
+	}
 	s.smallState = state
-	if !s.fullShows {
+	if s.standsIn || !s.fullShows() {
 		s.tellSmall(state)
 	}
-	s.holdOnlyIfLive(state)
 }
 
-// Gap does nothing, because the node does not know which numbers the full picture has shown.
-func (smallSink) Gap(_, _ uint64) {}
+// Gap tells the screen nothing, because the node does not know which numbers the full picture has shown.
+func (s smallSink) Gap(from, to uint64) {
+	if s.whole != nil {
+		s.whole.Gap(from, to)
+	}
+}
 
 func (s smallSink) Play(c *chunk.Chunk) {
-	if s.held != nil && c.Seq >= s.heldFrom {
-		s.release()
+	if s.whole != nil {
+		s.whole.Play(c)
 	}
-	if c.Seq <= s.shown {
-		return
-	}
-	s.tellSmall(s.smallState)
-	s.reportSmallGap(c.Seq)
-	s.shown, s.fullShows, s.smallPlayed = c.Seq, false, true
-	s.small.Play(c)
-	if s.held != nil && c.Seq+1 == s.heldFrom {
-		s.release()
-	}
+	s.offerSmall(c)
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
@@ -26,34 +27,44 @@ func (r recorder) State(s playout.State) { r.note(":%s", s) }
 func (r recorder) Gap(from, to uint64)   { r.note("%d-%d", from, to) }
 func (r recorder) Play(c *chunk.Chunk)   { r.note("%d", c.Seq) }
 
+// A chunk such as "f5p" has no keyframe.
 func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 	for _, c := range []struct{ name, nodes, want string }{
-		{"the full picture waits for the small one", "s:live s4 f7 f:live s5 f8 s6 s7", "s:live s4 s5 s6 f7 s:unused f:live f8"},
-		{"but not for long", "s:live s4 f7 wait s5", "s:live s4 s5-6 f7 s:unused"},
-		{"nor if that has lost the seconds", "s:live s4 f7 s7", "s:live s4 s5-6 f7 s:unused"},
-		{"nor if that is behind", "s:live s4 s:behind f20", "s:live s4 s:behind s5-19 f20 s:unused"},
-		{"and no report of trouble waits", "s:live s4 f7 f:live f:behind", "s:live s4 s5-6 f7 s:unused f:live f:behind"},
-		{"nor does a full picture that has played before", "f2 s:live s4 f7", "f2 s:live s3-3 s4 s5-6 f7 s:unused"},
+		{"the small picture catches up with the full one", "s:live s4 f7 f:live s5 f8 s6 s7", "s:live s4 f7 f:live s5 f8 s6 s:unused"},
+		{"or its seconds are reported", "s:live s4 f7 wait s5", "s:live s4 f7 s5-6 s:unused"},
+		{"at once if it has lost them", "s:live s4 f7 s7", "s:live s4 f7 s5-6 s:unused"},
+		{"it goes on until a keyframe", "s:live s4 f5p s5 f6p s6 f7 s7", "s:live s4 f5 s5 f6 s6 f7 s:unused"},
 		{"a full picture that trails is still whole", "s:live s4 s5 f4 f5 f6", "s:live s4 s5 f4 f5 f6 s:unused"},
-		{"a relay of the small picture shows only what the full one lacks", "f4 s:live s4 s5 f5-5 f6 s6", "f4 s:live s5 f5-5 f6 s:unused"},
-		{"the way down reports what neither had", "f4 f:behind s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
+		{"a viewer that starts in full is shown nothing older", "s:live f7 s6 s7", "s:live f7 s:unused"},
+		{"a short repair changes nothing", "f4 s:live s4 s5 s6 f5 f6 need", "f4 f5 f6"},
+		{"a long one loses nothing", "f4 s:live s4 s5 s6 need s7 f5 f6 f7 f8", "f4 s:live s5 s6 s7 f5 f6 f7 f8 s:unused"},
+		{"a gap in the full picture is filled", "f4 s:live s4 s5 f5-5 f6 s6", "f4 f5-5 s:live s5 f6 s:unused"},
+		{"even afterwards", "f4 s:live s4 f5-5 f6 s5 s6", "f4 f5-5 f6 s:live s5 s:unused"},
+		{"the way down reports what neither had", "f4 f:behind need s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
+		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
 	} {
 		var got []string
-		s := &screen{full: recorder{"f", &got}, small: recorder{"s", &got}, told: Unused}
+		s := &screen{full: recorder{"f", &got}, small: recorder{"s", &got}, told: Unused, fullState: playout.Joining}
 		now := unit.Instant(1)
 		for event := range strings.FieldsSeq(c.nodes) {
 			sink := map[byte]playout.Sink{'f': fullSink{s}, 's': smallSink{s}}[event[0]]
 			number, _, isGap := strings.Cut(event[1:], "-")
-			seq, _ := strconv.ParseUint(number, 10, 64)
+			seq, _ := strconv.ParseUint(strings.TrimSuffix(number, "p"), 10, 64)
+			header := chunk.Header{Seq: seq, Time: unit.Instant(chunk.PlaceOf(seq)) * unit.Instant(time.Second)}
+			if !strings.HasSuffix(number, "p") {
+				header.Flags = chunk.Keyframe
+			}
 			switch {
 			case event == "wait":
 				now = now.Add(tuning.AwaitSmallFor)
+			case event == "need":
+				s.need(true)
 			case event[1] == ':':
 				sink.State(playout.State(event[2:]))
 			case isGap:
 				sink.Gap(seq, seq)
 			default:
-				sink.Play(&chunk.Chunk{Header: chunk.Header{Seq: seq}})
+				sink.Play(&chunk.Chunk{Header: header})
 			}
 			s.advance(now)
 		}
