@@ -35,6 +35,11 @@ A bucket also passed for upload, by a fifth on a line of 5 Mbps. A round of prob
 Delay alone no longer slows a path below the stream's rate. Applied to every path, that raised the overhead with lines slower than the
 stream from 46 to 79%, so it holds only for a path that has carried the stream. A queue is evidence against the uplink only while it grows.
 
+A viewer that joined beside a download never had such a path. The queue grew by 50 ms a second, which spreads out what is sent, so at most 1.99 of 2 Mbps arrived.
+The parent cut for 9 s, down to a trickle, before it took the queue for somebody else's. On real programs beside Cubic, 4 of 16 such viewers fell over 4.5 s behind, and three lost chunks.
+It had looked like a test that fails by chance. The parent now stops once it has given up as much as the path lacked, and the queue has not fallen. A line under 1.45 Mbps is treated as before.
+None of 48 viewers then lost a chunk, and the worst fell 3.7 s behind, beside four downloads. A queue that grows by over 250 ms a second still leads to the trickle, but gets there within 2.4 s of lag.
+
 Most of the loss below downloading relays had another cause. An origin whose two children began downloads together took that for a
 fault of its own line, and cut itself below one stream. A declared upload now always feeds one child.
 

@@ -75,6 +75,7 @@ type Path struct {
 	wideEnough  bool         // it has carried the whole stream, or sending less has been shown not to help
 	narrowSince unit.Instant // it was slowed to less than the stream then, and has not carried it since; or zero
 	carried     unit.Rate    // the most that has arrived since the path was last strained
+	underQueue  unit.Rate    // the most that has arrived since it was last free of strain
 	limit       unit.Rate    // zero while nothing has shown one
 	growth      float64      // the share by which the limit last rose
 	holdUntil   unit.Instant
@@ -137,7 +138,12 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	policed := p.lossy && f.Queue <= StrainQueue
 	p.overloaded = p.lossy && (!policed || now < p.sizing.carefulUntil) || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
 	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
-	p.wideEnough = p.wideEnough || p.arriving() >= stream || p.outlastsTrickle(now, f, stream)
+	if p.strained {
+		p.underQueue = max(p.underQueue, p.arriving())
+	} else {
+		p.underQueue = 0
+	}
+	p.wideEnough = p.wideEnough || p.arriving() >= stream || p.outlastsCuts(now, f, stream)
 	p.othersQueue = p.wideEnough && !p.lossy
 	if p.arriving() >= stream || p.limit == 0 {
 		p.narrowSince = 0
@@ -152,10 +158,12 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	}
 }
 
-// outlastsTrickle reports whether the queue does not fall although only a trickle is sent, all of which arrives.
-func (p *Path) outlastsTrickle(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
-	trickle := p.limit != 0 && p.limit <= stream.Times(1.2*leastSpeed) && now >= p.holdUntil
-	return trickle && !p.lossy && p.arriving() >= p.limit.Times(0.9) && f.Queue > StrainQueue && f.Queue >= p.usualQueue
+// outlastsCuts reports whether the queue does not fall although the rate has been cut, and all that is sent arrives.
+// The cuts must have given up as much as the path lacked for the whole stream, or have left only a trickle.
+func (p *Path) outlastsCuts(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
+	lacked := stream.Times(wholeSpeed) - p.underQueue
+	cut := p.limit != 0 && p.limit <= max(p.underQueue-lacked, stream.Times(1.2*leastSpeed)) && now >= p.holdUntil
+	return cut && !p.lossy && p.arriving() >= p.limit.Times(0.9) && f.Queue > StrainQueue && f.Queue >= p.usualQueue
 }
 
 func (p *Path) arriving() unit.Rate {

@@ -30,3 +30,40 @@ func TestAQueueThatNoCutShortensIsSomebodyElses(t *testing.T) {
 		t.Errorf("after 10 s the child is sent %.2f Mbps of a stream of 2", p.limit.InMbps())
 	}
 }
+
+// behindDownload sends a stream through the queue of a 20 Mbps line, which a download lengthens by the given time each second.
+// It returns how far the sender fell behind the stream.
+func behindDownload(growth time.Duration) (worst time.Duration) {
+	const stream, step, deepest = 2 * unit.Mbps, 100 * time.Millisecond, 950 * time.Millisecond
+	var p Path
+	var f wire.Feedback
+	var waiting int
+	now := unit.Instant(time.Hour)
+	for range 300 {
+		waiting += stream.Bytes(step)
+		sent := waiting
+		if p.limit != 0 {
+			sent = min(sent, p.limit.Bytes(step))
+		}
+		waiting -= sent
+		worst = max(worst, stream.Time(waiting))
+		grown := min(growth*step/time.Second, deepest-f.Queue)
+		f.Bytes, f.Got, f.Queue = f.Bytes+uint32(sent), f.Got+20, f.Queue+grown
+		now = now.Add(step + grown)
+		used := p.Feedback(now, &f, stream)
+		if used && p.Strained(now) {
+			p.Slow(stream)
+		}
+	}
+	return worst
+}
+
+// A growing queue spreads out what is sent, so a child that joins beside a download never gets the whole stream's rate at first.
+func TestAChildThatJoinsBesideADownloadFallsLittleBehind(t *testing.T) {
+	for _, growth := range []time.Duration{20, 50, 100, 150, 200} {
+		behind := behindDownload(growth * time.Millisecond)
+		if behind > time.Second {
+			t.Errorf("with a queue that grows by %d ms a second, the child fell %v behind", growth, behind)
+		}
+	}
+}
