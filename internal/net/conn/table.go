@@ -227,6 +227,9 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 		return nil
 	}
 	c.state = open // a sealed packet proves the sender's address and identity
+	if c.Indoors() {
+		return c
+	}
 	switch m := p.Msg.(type) {
 	case *wire.Check:
 		t.onCheck(now, c, m)
@@ -239,7 +242,7 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 	c := t.find(func(c *Conn) bool { return !c.outgoing && c.remote == p.Remote && c.Peer.Addr == p.Addr })
 	if c == nil {
-		if t.refusing || p.Peer == t.NAT.Self().ID || !t.mayAnswer(now, &t.dials, strangerAnswerBytes) {
+		if t.refusing || p.Peer == t.NAT.Self().ID || !wire.IsIndoors(p.Addr) && !t.mayAnswer(now, &t.dials, strangerAnswerBytes) {
 			return
 		}
 		if c = t.add(now, wire.Offer{Contact: wire.Contact{ID: p.Peer, Way: wire.Way{Addr: p.Addr}}}, unproven); c == nil {
@@ -305,9 +308,16 @@ func (t *Table) sendUnsealed(now unit.Instant, p wire.Packet) {
 	case *wire.Welcome, *wire.PlainStamp, *wire.Notes, *wire.Accept:
 		t.NAT.Answered(now, p.Addr.Addr())
 	default:
-		t.NAT.Contacted(now, p.Addr.Addr(), true)
+		t.contacted(now, p.Addr, true)
 	}
 	t.flush(now)
+}
+
+// contacted notes a datagram that has passed the NAT.
+func (t *Table) contacted(now unit.Instant, to netip.AddrPort, invited bool) {
+	if !wire.IsIndoors(to) {
+		t.NAT.Contacted(now, to.Addr(), invited)
+	}
 }
 
 // trafficOf tells the messages that a node sends for its own sake, or its children's, from those that others can draw from it.
@@ -321,8 +331,13 @@ func trafficOf(m wire.Message) lane.Traffic {
 	return lane.Own
 }
 
-// flush sends the packet, or drops it if it would pass the user's limit.
+// flush sends the packet, or drops it if it would pass the user's limit. What stays indoors takes nothing from the uplink.
 func (t *Table) flush(now unit.Instant) {
+	t.out.Picture = t.Picture
+	if wire.IsIndoors(t.out.Addr) {
+		t.Network.Send(&t.out)
+		return
+	}
 	size, kind := t.out.Size(), trafficOf(t.out.Msg)
 	if kind != lane.Bulk && !t.Uplink.Allows(now, kind, size) { // the stream has waited for its turn
 		return
@@ -333,7 +348,6 @@ func (t *Table) flush(now unit.Instant) {
 	if t.out.Msg != nil && t.out.Local != 0 {
 		t.LaneBytes += size
 	}
-	t.out.Picture = t.Picture
 	t.Network.Send(&t.out)
 }
 
@@ -359,7 +373,7 @@ func (t *Table) Drop(now unit.Instant, c *Conn) {
 	}
 	t.conns[c.local%maxConns] = nil
 	t.Network.Forget(c.local)
-	t.NAT.Contacted(now, c.Peer.Addr.Addr(), !c.uninvited)
+	t.contacted(now, c.Peer.Addr, !c.uninvited)
 	t.Closed(now, c)
 }
 

@@ -109,7 +109,7 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	least, seen := math.MaxInt, 0
 	for c := range t.All() {
 		cost := testerCost(&c.Peer.Contact)
-		if c.state != open || c.Peer.ID == from.Peer.ID || c.Peer.ID == t.OriginID || !nat.CanPunch(&c.Peer.Contact, target.Addr()) || cost > least {
+		if c.state != open || c.Indoors() || c.Peer.ID == from.Peer.ID || c.Peer.ID == t.OriginID || !nat.CanPunch(&c.Peer.Contact, target.Addr()) || cost > least {
 			continue
 		}
 		if cost < least {
@@ -138,7 +138,7 @@ func (t *Table) client(from netip.AddrPort, m wire.Message) *Conn {
 	signal, _ := m.(*wire.Signal)
 	return t.find(func(c *Conn) bool {
 		named := introduce != nil && c.Peer.ID == introduce.Target || signal != nil && signal.To.IsValid() && c.Peer.Addr == from
-		return named && c.state == open && !c.outgoing
+		return named && c.state == open && !c.outgoing && !c.Indoors()
 	})
 }
 

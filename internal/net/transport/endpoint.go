@@ -108,9 +108,11 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 
 // begins reports whether a message begins an exchange, and so may leave from any local address.
 func begins(m wire.Message) bool {
-	switch m.(type) {
+	switch m := m.(type) {
 	case *wire.Ask, *wire.Dial:
 		return true
+	case *wire.Indoors:
+		return m.Visit != nil
 	}
 	return false
 }

@@ -38,6 +38,7 @@ const (
 	kindAskNotes
 	kindNotes
 	kindCall
+	kindIndoors
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -85,6 +86,7 @@ var makers = map[kind]func() Message{
 	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count], kindSignal: fresh[Signal],
 	kindOutdated: fresh[Outdated], kindPlainStamp: fresh[PlainStamp], kindLineClaim: fresh[LineClaim], kindLineVerdict: fresh[LineVerdict],
 	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp], kindAskNotes: fresh[AskNotes], kindNotes: fresh[Notes],
+	kindIndoors: fresh[Indoors],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

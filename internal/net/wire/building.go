@@ -1,0 +1,167 @@
+package wire
+
+import (
+	"net/netip"
+
+	"umbra/internal/net/identity"
+)
+
+// Indoors is the one plain message by which the screens of a building find and follow each other. It has one of these parts.
+type Indoors struct {
+	Visit *Visit
+	Doors *Doors
+	Ring  *Ring
+	Hello *Hello
+}
+
+// visitSize is what a Visit is padded to, so that the answer to a forged one is no larger.
+const visitSize = 200
+
+func (*Indoors) kind() kind { return kindIndoors }
+func (m *Indoors) code(c *coder) {
+	optional(c, &m.Visit, (*Visit).code)
+	optional(c, &m.Doors, (*Doors).code)
+	optional(c, &m.Ring, (*Ring).code)
+	optional(c, &m.Hello, (*Hello).code)
+	if m.Visit != nil {
+		c.padTo(visitSize)
+	}
+}
+
+// Merit is a set of reasons for a screen to be its building's head. The larger number is the better claim.
+type Merit uint8
+
+// The reasons, weakest first.
+const (
+	AsksOutside   Merit = 1 << iota // it has stopped waiting for its neighbours
+	FeedsIndoors                    // it is no phone
+	RelaysOutside                   // it has children outside, or is a server
+	GetsSmall                       // the small picture comes to it from outside, and the full one does not
+	GetsFull
+)
+
+// Picture returns only the reasons that say which picture the screen gets.
+func (m Merit) Picture() Merit { return m & (GetsSmall | GetsFull) }
+
+// Head describes the screen at the top of an indoor tree.
+type Head struct {
+	Tag     identity.Tag
+	Merit   Merit
+	Screens uint16 // in the tree
+}
+
+// Door describes a screen to neighbours that are looking for a place.
+type Door struct {
+	ID    identity.ID
+	Head  Head
+	Depth uint8 // below the head
+	Free  uint8 // places that it gives readily
+	Spare uint8 // places that it gives if nobody else has any, the free ones included
+	// Absent is set by a directory that has not heard from the screen lately.
+	Absent bool
+}
+
+func (m *Door) code(c *coder) {
+	c.record(short, func(c *coder) {
+		c.id(&m.ID)
+		u32(c, &m.Head.Tag)
+		u8(c, &m.Head.Merit)
+		u16(c, &m.Head.Screens)
+		u8(c, &m.Depth)
+		u8(c, &m.Free)
+		u8(c, &m.Spare)
+		c.flag(&m.Absent)
+	})
+}
+
+// Visit lists a screen in the directory of its public address, and asks who else is there.
+type Visit struct {
+	Nonce uint32
+	Pass  uint64 // from the directory's last answer, or zero
+	Self  Door
+	Via   netip.AddrPort // the screen's introducer, by which the directory can call it back
+}
+
+func (m *Visit) code(c *coder) {
+	u32(c, &m.Nonce)
+	u64(c, &m.Pass)
+	m.Self.code(c)
+	c.addr(&m.Via)
+}
+
+// MaxDoors is the most doors in an answer.
+const MaxDoors = 5
+
+// Doors answers a Visit.
+type Doors struct {
+	Nonce    uint32
+	Pass     uint64 // shows the directory that its bearer receives at this public address
+	Observed netip.AddrPort
+	Company  bool   // another screen at the address could feed others
+	Doors    []Door // best first
+}
+
+func (m *Doors) code(c *coder) {
+	u32(c, &m.Nonce)
+	u64(c, &m.Pass)
+	c.addr(&m.Observed)
+	c.flag(&m.Company)
+	list(c, &m.Doors, MaxDoors, (*Door).code)
+}
+
+// Ring takes a card to another screen at the same public address, by way of their directory.
+type Ring struct {
+	Pass     uint64
+	From, To identity.ID
+	Answer   bool
+	Card     Card
+}
+
+func (m *Ring) code(c *coder) {
+	u64(c, &m.Pass)
+	c.id(&m.From)
+	c.id(&m.To)
+	c.flag(&m.Answer)
+	c.blob((*[]byte)(&m.Card), MaxCard)
+}
+
+// MaxIndoorDepth is the furthest that a screen can be below its head.
+const MaxIndoorDepth = 20
+
+// Vacancy rates the best place in a part of an indoor tree. Lower is better.
+type Vacancy uint8
+
+// Hello goes between two screens over their local path, twice a second and whenever it has news.
+type Hello struct {
+	Door
+	Path    []identity.Tag // from the head down to the sender
+	Greets  bool           // the sender has yet to hear from the receiver
+	Flowing [2]bool        // by picture
+	Sound   bool           // a picture reaches the sender in good time
+
+	// The sender is the receiver's child, or would like to be.
+	Asks      bool
+	Size      uint16  // of its subtree
+	Height    uint8   // likewise
+	BestBelow Vacancy // likewise
+
+	// The sender is the receiver's parent.
+	Grants bool
+	Move   bool    // the child should look for another place
+	Heir   bool    // the child goes outside if this head fails
+	Doors  uint8   // how many screens of the child's subtree should keep themselves listed
+	Best   Vacancy // in the whole tree
+}
+
+func (m *Hello) code(c *coder) {
+	m.Door.code(c)
+	list(c, &m.Path, MaxIndoorDepth+1, func(tag *identity.Tag, c *coder) { u32(c, tag) })
+	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.Asks, &m.Grants, &m.Move, &m.Heir} {
+		c.flag(flag)
+	}
+	u16(c, &m.Size)
+	u8(c, &m.Height)
+	u8(c, &m.BestBelow)
+	u8(c, &m.Doors)
+	u8(c, &m.Best)
+}
