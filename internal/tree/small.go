@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/reserve"
@@ -26,6 +27,7 @@ type SmallRoot struct {
 	own, full *Origin
 	reserve   reserve.Reserve
 	steeredAt unit.Instant
+	refused   offair.Missed
 }
 
 // NewSmallRoot returns the root that follows o, and must be given the same clock. cfg has the small picture's rate.
@@ -35,8 +37,8 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	seed := sha256.Sum256(append([]byte("umbra small tickets"), cfg.Key.Seed()...))
 	cfg.Key = ed25519.NewKeyFromSeed(seed[:])
 	root := newRoot(now, cfg, env, new(relay), signer)
-	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), OnSlice: root.release})
-	root.run, root.stream = o.run, mirror
+	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
+	root.run, root.stream, root.pair = o.run, mirror, o.pairForSmall
 	root.pairWith(o.relay)
 	limits := local.OriginLimits
 	limits.MinSlots = 0
@@ -60,12 +62,45 @@ func (o *Origin) counted() *reserve.Tree {
 // Advance implements Node.
 func (r *SmallRoot) Advance(now unit.Instant) unit.Instant {
 	if tip := r.full.store.Tip(); tip != nil && tip.Pos.Epoch() == r.full.Slicer.Epoch() {
-		r.Mirror.Follow(tip.SliceHeader)
+		r.Mirror.Follow(now, tip.SliceHeader)
 	}
+	r.refuseOffAir(now)
 	if now.Sub(r.steeredAt) >= tuning.QuickRound {
 		r.steer(now)
 	}
 	return r.Node.Advance(now)
+}
+
+// refuseOffAir keeps from the small picture's viewers the chunks that the full picture's must not play.
+func (r *SmallRoot) refuseOffAir(now unit.Instant) {
+	bulletin := r.full.node.Bulletins.Signed
+	if bulletin == nil || bulletin.Refused().Last == 0 || bulletin.Refused() == r.refused {
+		return
+	}
+	r.refused = bulletin.Refused()
+	r.Mirror.Refuse(r.refused)
+	r.own.store.Withhold(r.refused, now)
+	r.own.RenewBulletin(now)
+}
+
+// pairForSmall returns what the newest bulletin says of two origins. The small picture's viewers are never asked to call them.
+func (o *Origin) pairForSmall() *wire.Pair {
+	bulletin := o.node.Bulletins.Signed
+	if bulletin == nil || bulletin.Pair == nil {
+		return nil
+	}
+	pair := *bulletin.Pair
+	pair.CallDepth = 0
+	return &pair
+}
+
+// shownNotes returns the part of the newest notes that is for the audience.
+func (o *Origin) shownNotes() []byte {
+	if o.notes == nil {
+		return nil
+	}
+	shown, _ := chunk.SplitNotes(o.notes.Payload())
+	return shown
 }
 
 // Introduces reports whether m is an introduction that the node would pass on, because it has the connection for it.

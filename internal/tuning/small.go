@@ -14,3 +14,10 @@ const (
 	// AwaitSmallFor is the longest that the full picture waits for the small one to reach it, which is usually a second or two behind.
 	AwaitSmallFor = 2500 * time.Millisecond
 )
+
+// ForSmall returns the values for a node in the small picture's tree. Its slices come at least four times a second, and so
+// stand in for the pulses, which would add 3% to its rate. A failed parent is noticed 0.4 s later.
+func (v Values) ForSmall() *Values {
+	v.Pulse, v.Silence = 9*v.Pulse/2, 3*v.Silence
+	return &v
+}

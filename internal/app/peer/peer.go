@@ -49,6 +49,8 @@ type Config struct {
 	Sink playout.Sink
 	// SmallSink is the same for a viewer's small picture. If it is nil, the viewer stays out of that tree.
 	SmallSink playout.Sink
+	// WholeSmall is pictures.ViewerConfig.WholeSmall.
+	WholeSmall playout.Sink
 	// One of Viewer and Origin is set. New fills in its Self, Seed and Carrier, and a Verifier if it has none.
 	Viewer *tree.ViewerConfig
 	Origin *failover.BroadcasterConfig
@@ -139,7 +141,7 @@ func New(cfg Config) (*Peer, error) {
 		p.viewer = *cfg.Viewer
 		p.newViewer = func() tree.Node {
 			rand.Read(p.viewer.Seed[:])
-			return pictures.NewViewer(p.now, pictures.ViewerConfig{ViewerConfig: p.viewer, Small: cfg.SmallSink}, e)
+			return pictures.NewViewer(p.now, pictures.ViewerConfig{ViewerConfig: p.viewer, Small: cfg.SmallSink, WholeSmall: cfg.WholeSmall}, e)
 		}
 		p.node = p.newViewer()
 	}

@@ -5,6 +5,7 @@
 package pictures
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"net/netip"
 
@@ -15,6 +16,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tuning"
 )
 
 // nodes is what a Viewer and an Origin have in common. Whatever it does not pass to both nodes is answered by the full picture's.
@@ -42,6 +44,7 @@ func (n *nodes) smallConfig(verifier chunk.Verifier) tree.Config {
 		verifier = chunk.Small.Verifier(cfg.Verifier)
 	}
 	cfg.Picture, cfg.Verifier = chunk.Small, verifier
+	cfg.Tuning = cmp.Or(cfg.Tuning, &tuning.Default).ForSmall()
 	return cfg
 }
 

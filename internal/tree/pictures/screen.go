@@ -44,6 +44,12 @@ type screen struct {
 	spare  []*chunk.Chunk // small chunks beyond lastFull, while it is
 }
 
+func newScreen(full playout.Sink, cfg ViewerConfig) screen {
+	s := screen{full: full, small: cfg.Small, whole: cfg.WholeSmall, shown: cfg.Played, told: Unused}
+	s.lastSmall.Seq = cfg.Played
+	return s
+}
+
 // place is where a chunk lies in the source.
 type place struct {
 	chunk.Moment
@@ -168,9 +174,6 @@ type fullEnv struct {
 type fullSink struct{ *screen }
 
 func (s fullSink) State(state playout.State) {
-	if s.fullState == "" { // its first word comes before any chunk
-		s.lastSmall.Seq = s.shown
-	}
 	s.fullState = state
 	s.full.State(state)
 }

@@ -44,7 +44,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
 	} {
 		var got []string
-		s := &screen{full: recorder{"f", &got}, small: recorder{"s", &got}, told: Unused, fullState: playout.Joining}
+		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))
 		now := unit.Instant(1)
 		for event := range strings.FieldsSeq(c.nodes) {
 			sink := map[byte]playout.Sink{'f': fullSink{s}, 's': smallSink{s}}[event[0]]

@@ -17,6 +17,8 @@ type ViewerConfig struct {
 	tree.ViewerConfig
 	// Small takes the small picture while it stands in for the full one. If it is nil, the viewer never joins that tree.
 	Small playout.Sink
+	// WholeSmall, if it is not nil, takes all of the small picture, as a gateway needs. The viewer then stays in that tree.
+	WholeSmall playout.Sink
 	// SmallVerifier is nil except in the simulator, whose peers share their results.
 	SmallVerifier chunk.Verifier
 }
@@ -37,7 +39,7 @@ type Viewer struct {
 
 // NewViewer returns a viewer that starts to join the full picture's tree at its first Advance. env takes that picture.
 func NewViewer(now unit.Instant, cfg ViewerConfig, env tree.Env) *Viewer {
-	v := &Viewer{cfg: cfg, screen: screen{full: env, small: cfg.Small, shown: cfg.Played, told: Unused}}
+	v := &Viewer{cfg: cfg, screen: newScreen(env, cfg)}
 	v.Full = tree.NewViewer(now, cfg.ViewerConfig, fullEnv{env, fullSink{&v.screen}})
 	v.nodes = nodes{Node: v.Full, network: env, config: cfg.Config}
 	return v
@@ -100,5 +102,6 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 func (v *Viewer) join(now unit.Instant) {
 	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Line: v.cfg.Line}
 	v.viewer = v.Full.NewTwin(now, cfg, smallEnv{smallSink{&v.screen}, v.network})
+	v.viewer.StandInFor(now, v.Full)
 	v.small, v.fullIntroduces = v.viewer, v.Full.Introduces
 }
