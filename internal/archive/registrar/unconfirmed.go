@@ -38,7 +38,10 @@ type unconfirmed struct {
 	mu sync.Mutex
 	// reported has each run of the other origin that has been heard or was its latest, with the entries that its last report called unannounced.
 	reported map[catalogue.RunID][]catalogue.Position
-	entries  map[catalogue.Position]*catalogue.Entry // as of the last review
+	// A checkpoint passes over entries that are still unannounced, and only a report names those. So of a run that has been heard,
+	// only the heads count that were known at its last report. announced has each run's as of the last review.
+	announced, atReport map[catalogue.RunID]catalogue.Heads
+	entries             map[catalogue.Position]*catalogue.Entry // as of the last review
 	// confirmed has those that are archived, whatever their own origin knew.
 	confirmed map[catalogue.Position]bool
 	// held counts the items of entries, and unreviewed those of all entries that have come since the last review began.
@@ -49,13 +52,14 @@ func (u *unconfirmed) take(report rpc.Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.begin()
-	u.reported[report.Run] = report.Unannounced
+	u.reported[report.Run], u.atReport[report.Run] = report.Unannounced, u.announced[report.Run]
 }
 
 // begin notes that there are two origins. It needs the lock.
 func (u *unconfirmed) begin() {
 	if u.reported == nil {
 		u.reported, u.confirmed = map[catalogue.RunID][]catalogue.Position{}, map[catalogue.Position]bool{}
+		u.atReport = map[catalogue.RunID]catalogue.Heads{}
 	}
 }
 
@@ -118,6 +122,10 @@ func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Che
 	for _, point := range checkpoints {
 		announced[point.Run] = point.Heads
 	}
+	u.mu.Lock()
+	u.announced = maps.Clone(announced)
+	maps.Copy(announced, u.atReport)
+	u.mu.Unlock()
 	inDoubt := func(at catalogue.Position) bool {
 		run := archived.RunOf(at.Run)
 		unannounced, heard := reported[run]

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
 )
 
 func TestTheOtherOriginsEntriesWaitForItsWordBeforeItHasBeenHeard(t *testing.T) {
@@ -36,5 +37,29 @@ func TestAnEntryThatComesAheadOfItsCheckpointWaitsForTheNextReview(t *testing.T)
 	u.expect([]catalogue.Checkpoint{{Run: 1, Machine: 1, Paired: true}}, 1)
 	if u.arrived(&catalogue.Entry{Telescope: "east", Files: make([]catalogue.File, 2)}); u.count().files != 2 {
 		t.Errorf("%d of its two files are left out", u.count().files)
+	}
+}
+
+func TestACheckpointFromAfterTheLastReportVouchesForNoEntry(t *testing.T) {
+	run := newOriginRun(t, 0, time.Now())
+	for content := range byte(5) {
+		run.addAs(string('a'+rune(content)), content+1)
+	}
+	var u unconfirmed
+	leftOut := func(announced catalogue.Heads) int64 {
+		u.review(run.Catalogue, []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: announced}}, new(unannounced))
+		return u.count().files
+	}
+	report := rpc.Report{Run: archived.RunOf(run.log)}
+	u.take(report)
+	leftOut(catalogue.Heads{run.log: 2})
+	u.take(report)
+	if got := leftOut(catalogue.Heads{run.log: 5}); got != 3 {
+		t.Errorf("with no word of the last three entries, %d are left out", got)
+	}
+	report.Unannounced = []catalogue.Position{{Run: run.log, Index: 3}}
+	u.take(report)
+	if got := leftOut(catalogue.Heads{run.log: 5}); got != 1 {
+		t.Errorf("with one entry reported as unannounced, %d are left out", got)
 	}
 }
