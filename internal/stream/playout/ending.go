@@ -29,8 +29,10 @@ func (p *Player) ended(now unit.Instant) bool {
 	case a.run == 0 || p.Lateness(now) <= idleMarkValid:
 		return marked
 	case tip != nil && tip.Run == a.run:
-		reopened := !a.ended && a.at > tip.Time
-		return marked && !reopened || a.ended && p.Lateness(now) > giveUpAfter
+		if a.at <= tip.Time {
+			return marked
+		}
+		return a.ended && (marked || p.Lateness(now) > giveUpAfter)
 	}
 	return a.ended
 }

@@ -41,3 +41,13 @@ func TestAViewerPlaysNothingThatABulletinNamesAsOffAir(t *testing.T) {
 		t.Errorf("it shows %v", v.output)
 	}
 }
+
+func TestAnOldBulletinDoesNotEndAShowThatHasGoneOnSince(t *testing.T) {
+	o := origin{1, 10, 0}
+	v := newViewer(0).ask(o)
+	v.until(0.1).Announce(1, o.clock(v.at), true)
+	v.until(2.1).get(o.chunk(1)...).until(12)
+	if v.State() != Behind {
+		t.Errorf("with the origin gone after a reopening, it shows %v", v.output)
+	}
+}
