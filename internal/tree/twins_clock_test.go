@@ -1,19 +1,17 @@
 package tree_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/playout"
-	"umbra/lab/knownbug"
 )
 
 // runWithWalls passes the time, while each origin's wall clock is so far ahead of the broadcast's first.
 func (w *twins) runWithWalls(seconds int, first, backup time.Duration) {
 	for range seconds {
-		w.first.node.FollowWallClock(w.now, w.now.Add(first))
+		w.first.node.FollowWallClock(w.now.Add(w.first.ahead), w.now.Add(first))
 		w.backup.node.FollowWallClock(w.now, w.now.Add(backup))
 		w.run(time.Second)
 	}
@@ -108,15 +106,53 @@ func TestAClockThatIsSetDuringTheShow(t *testing.T) {
 	expectTrueDates("after the broadcast's clock has followed")
 }
 
-// Only the wall clock shows the pause, so the origin is given the same readings as if that clock had been wrong.
+// pause stops an origin together with all of its clocks.
+func (w *twins) pause(o *twin, d time.Duration) {
+	o.Node = nil
+	w.run(d)
+	o.ahead -= d
+	o.Node = cuttable{clockAhead{o.node, o.ahead}, w, o.machine}
+}
+
 func TestAPauseOfAVirtualMachineMovesNoEarlierDate(t *testing.T) {
 	t.Parallel()
-	w := newTwins(t)
-	w.watch(1)
-	w.runWithWalls(3, time.Hour, time.Hour)
-	var seen error
-	if first := w.archive[0]; chain.ClocksOf(w.archive).Date(first.Place()) != first.Time {
-		seen = fmt.Errorf("chunk %d has a new date", first.Seq)
+	for name, c := range map[string]struct {
+		pause                     time.Duration
+		viewers, secondsUntilSet  int
+		backup, encoderReconnects bool
+	}{
+		"only the viewers show it":      {pause: 20 * time.Second, viewers: 2},
+		"only the encoder shows it":     {pause: 20 * time.Second, encoderReconnects: true},
+		"the clock is set later":        {pause: 20 * time.Second, viewers: 2, encoderReconnects: true, secondsUntilSet: 10},
+		"the backup has taken the show": {pause: 20 * time.Second, viewers: 2, encoderReconnects: true, backup: true},
+		"nobody notices it":             {pause: 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTwins(t)
+			if !c.backup {
+				w.backup.Node = nil
+			}
+			w.watch(c.viewers)
+			for range 2 {
+				w.runWithWalls(5, 0, 0)
+				clicked := w.now.Add(w.first.ahead - 2*time.Second)
+				w.pause(w.first, c.pause)
+				if c.encoderReconnects {
+					w.first.node.Feed.Connected()
+				}
+				w.runWithWalls(c.secondsUntilSet, -c.pause, 0)
+				w.runWithWalls(7, 0, 0)
+				if w.first.node.WallClockHoldsFrom() <= clicked {
+					t.Error("a marker from before the pause would be moved")
+				}
+			}
+			show, _ := w.show()
+			for _, c := range show {
+				if off := chain.ClocksOf(w.archive).Date(c.Place()).Sub(c.made()); off.Abs() > 100*time.Millisecond {
+					t.Errorf("readers date chunk %d %v off", c.Seq, off)
+				}
+			}
+		})
 	}
-	knownbug.Open(t, "If an origin's virtual machine is paused and its clock is then set forward, the show's earlier dates and markers move forward too.", seen)
 }

@@ -1,6 +1,7 @@
 package director
 
 import (
+	"maps"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -23,10 +24,12 @@ func (d *Director) localTime() (local unit.Instant) {
 	return local
 }
 
-// RedateMarkers takes how far the right time is ahead of the node's own clock. It moves the markers that were clicked here to that time.
-func (d *Director) RedateMarkers(ahead time.Duration) {
+// RedateMarkers takes how far the right time is ahead of the node's own clock. It moves the markers that were clicked here to that time,
+// but forgets the clicks from before the given one.
+func (d *Director) RedateMarkers(ahead time.Duration, since unit.Instant) {
 	d.deciding.Lock()
 	defer d.deciding.Unlock()
+	maps.DeleteFunc(d.clicks, func(_ decision.Key, c click) bool { return c.at < since })
 	dr := draft{Set: d.Decisions()}
 	dr.redate(d.clicks, ahead)
 	d.Merge(dr.made...)

@@ -192,6 +192,7 @@ func (o *origin) makeRoot() (err error) {
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow, Counter: counts,
 			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
+			SignedClocks: o.record.current().Clocks, OnClock: o.record.noteClock,
 			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/tree/failover"
 )
 
 const (
@@ -62,6 +63,8 @@ type recordState struct {
 	Segments media.Counts `json:"segments,omitzero"`
 	// Timeline is about how far the timestamps have got.
 	Timeline media.Reading `json:"timeline,omitzero"`
+	// Clocks are those by which its last runs have dated their chunks.
+	Clocks failover.SignedClocks `json:"clocks,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {
@@ -92,6 +95,10 @@ func (r *record) ended() bool { return r.current().Ended }
 // reserve is called under the peer's lock.
 func (r *record) reserve(seq uint64, now time.Time) {
 	r.update(func(s *recordState) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
+}
+
+func (r *record) noteClock(c failover.SignedClock) {
+	r.update(func(s *recordState) { s.Clocks = s.Clocks.With(c) })
 }
 
 // see takes the highest epoch that the node knows of.

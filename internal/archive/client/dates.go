@@ -17,17 +17,23 @@ func wholeShow(f catalogue.Filter) (_ catalogue.Filter, needed bool) {
 	return f, needed
 }
 
-// correctDates applies those corrections to the chunks among items that are in order.
-func correctDates(items []catalogue.Item) {
+// chunksAmong returns the part of some items, which are in order, that is the show.
+func chunksAmong(items []catalogue.Item) []catalogue.Item {
 	isFile := func(it catalogue.Item) bool { return it.Entry.Telescope != catalogue.Stream }
 	from := slices.IndexFunc(items, func(it catalogue.Item) bool { return !isFile(it) })
 	if from < 0 {
-		return
+		return nil
 	}
 	chunks := items[from:]
 	if count := slices.IndexFunc(chunks, isFile); count >= 0 {
 		chunks = chunks[:count]
 	}
+	return chunks
+}
+
+// correctDates applies those corrections to the chunks among items that are in order.
+func correctDates(items []catalogue.Item) {
+	chunks := chunksAmong(items)
 	clocks := chain.ClocksOf(chunks)
 	for i, it := range chunks {
 		if date := int64(clocks.Date(it.Place())); date != it.Time {

@@ -7,23 +7,34 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/offair"
 )
 
 // withoutOffAir leaves out the chunks that were made off air. An origin that is cut off deposits those before it can hear
-// of the end, and an entry cannot be taken back. It names them once it has heard. In case it never does, all unseen chunks from
-// that time are left out too. The items must be in order.
+// of the end, and an entry cannot be taken back. It names them once it has heard. In case it never does, the chunks from that
+// time are left out too if nobody saw them, or if their record shows that they were signed without word of the end. The items must be in order.
 func withoutOffAir(items []catalogue.Item, decided offair.Stretches, missed []offair.Missed) []catalogue.Item {
 	if len(decided) == 0 {
 		return items
 	}
-	stretches := stretchesByClock(items, decided)
+	stretches, clocks := stretchesByClock(items, decided), chain.ClocksOf(chunksAmong(items))
 	return slices.DeleteFunc(items, func(it catalogue.Item) bool {
+		if it.Entry.Telescope != catalogue.Stream {
+			return false
+		}
 		at := it.Place()
 		clock, _ := strconv.ParseUint(at.Run, 16, 64)
 		named := slices.ContainsFunc(missed, func(m offair.Missed) bool { return m.Has(clock, at.Moment) })
-		return named && it.Entry.Telescope == catalogue.Stream || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
+		unaware := slices.ContainsFunc(decided, func(off offair.Stretch) bool { return begunUnaware(at, off, clocks) })
+		return named || unaware || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
 	})
+}
+
+// begunUnaware reports whether a chunk was begun during a stretch that its origin had not heard of.
+func begunUnaware(at chain.Place, off offair.Stretch, clocks chain.Clocks) bool {
+	ahead, compared := clocks.Ahead(at, off.Clock)
+	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.From
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

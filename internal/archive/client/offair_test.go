@@ -1,16 +1,15 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
-	"umbra/lab/knownbug"
 )
 
 func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
@@ -45,14 +44,29 @@ func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
 }
 
 func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
-	got, err := listOffAir(t, nil, decision.Set{}.WithEndOn(7, showSecond(3), true), catalogue.Filter{})
-	if err != nil {
-		t.Fatal(err)
+	for name, c := range map[string]struct {
+		clock  uint64
+		ahead  uint64 // seconds
+		record chain.Record
+		want   []uint64
+	}{
+		"on the end's clock":           {clock: 9, want: []uint64{20, 24}},
+		"on a clock that has met it":   {clock: 8, ahead: 3600, record: chain.Record{Met: []chain.Meeting{{Run: 9, Ahead: -time.Hour}}}, want: []uint64{20, 24}},
+		"knowing of an earlier end":    {clock: 9, record: chain.Record{KnownEnd: showSecond(10)}, want: []uint64{20, 24}},
+		"knowing it, of a slow camera": {clock: 9, record: chain.Record{KnownEnd: showSecond(24)}, want: []uint64{20, 21, 22, 23, 24}},
+		"on a clock that is not known": {clock: 8, want: []uint64{20, 21, 22, 23, 24}},
+	} {
+		var watched signedEntries
+		for seq := uint64(20); seq <= 24; seq++ {
+			e := chunkDeposit(c.clock, seq, seq+c.ahead)
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: c.record.Link()}
+			watched = append(watched, e)
+		}
+		got, err := listOffAir(t, watched, decision.Set{}.WithEndOn(9, showSecond(21), true).WithEndOn(9, showSecond(24), false), catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%s, it lists %v (%v), want %v", name, got, err, c.want)
+		}
 	}
-	if len(got) > 2 {
-		err = fmt.Errorf("it lists %v", got)
-	}
-	knownbug.Open(t, "That video stays in the replay if its origin never hears of the end, or loses its disk first.", err)
 }
 
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,9 +15,14 @@ type clock struct {
 	ahead time.Duration // of the root
 	// A root has the date of the earliest chunk.
 	began unit.Instant
-	// It also has the latest correction of its dates, if corrected is set.
-	correction time.Duration
-	corrected  bool
+	// It also has the corrections of its dates, the latest last.
+	corrections []correction
+}
+
+// A correction moves a root's dates from a given one on.
+type correction struct {
+	from unit.Instant
+	by   time.Duration
 }
 
 // Clocks is what the records of a whole show say of its clocks.
@@ -39,7 +46,11 @@ func clocksOf(places []Place) Clocks {
 		c := cs.of(p)
 		c.root.began = min(c.root.began, p.Time.Add(-c.ahead))
 		if r := RecordOf(p.Link); r.Corrected {
-			c.root.correction, c.root.corrected = r.Correction+c.ahead, true
+			from := unit.Instant(math.MinInt64)
+			if r.CorrectedFrom != 0 {
+				from = r.CorrectedFrom.Add(-c.ahead)
+			}
+			c.root.corrections = append(c.root.corrections, correction{from, r.Correction + c.ahead})
 		}
 	}
 	return cs
@@ -47,10 +58,20 @@ func clocksOf(places []Place) Clocks {
 
 // Date returns when a chunk began. That differs from its signed time if the origin's computer was set to the right time later.
 func (cs Clocks) Date(p Place) unit.Instant {
-	if c := cs.of(p); c.root.corrected {
-		return p.Time.Add(c.root.correction - c.ahead)
+	c := cs.of(p)
+	onRoot := p.Time.Add(-c.ahead)
+	for _, fix := range slices.Backward(c.root.corrections) {
+		if onRoot >= fix.from {
+			return onRoot.Add(fix.by)
+		}
 	}
 	return p.Time
+}
+
+// Ahead returns how far a chunk's clock is ahead of another, if the records compare the two.
+func (cs Clocks) Ahead(p Place, of uint64) (ahead time.Duration, known bool) {
+	own, other := cs.of(p), cs.named(of)
+	return own.ahead - other.ahead, own.root == other.root
 }
 
 func (cs Clocks) of(p Place) *clock {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
@@ -24,9 +25,13 @@ type Record struct {
 	Late bool
 	// Met has the latest other clocks that have dated chunks, and have been compared with this run's.
 	Met []Meeting
-	// Corrected says that the origin's computer has been set to another time during the show. Correction is then what to add to all dates of this run's clock.
-	Corrected  bool
-	Correction time.Duration
+	// Corrected says that the origin's computer has been set to another time during the show.
+	// Correction is then what to add to the dates of this run's clock, from CorrectedFrom on.
+	Corrected     bool
+	Correction    time.Duration
+	CorrectedFrom unit.Instant
+	// KnownEnd is the date of the last end or reopening that the origin had heard of, or zero.
+	KnownEnd unit.Instant
 }
 
 // Meeting says that the clock of another run is so far ahead.
@@ -49,6 +54,8 @@ const (
 	tagMeeting
 	tagCorrection
 	tagLate
+	tagCorrectedFrom
+	tagKnownEnd
 )
 
 // Link returns the record as a chunk carries it.
@@ -64,6 +71,12 @@ func (r Record) Link() chunk.Link {
 	}
 	if r.Late {
 		add(tagLate, nil)
+	}
+	if r.CorrectedFrom != 0 {
+		add(tagCorrectedFrom, binary.BigEndian.AppendUint64(nil, uint64(r.CorrectedFrom)))
+	}
+	if r.KnownEnd != 0 {
+		add(tagKnownEnd, binary.BigEndian.AppendUint64(nil, uint64(r.KnownEnd)))
 	}
 	return chunk.Link(link)
 }
@@ -82,6 +95,10 @@ func RecordOf(link chunk.Link) (r Record) {
 			r.Late = true
 		case tag == tagCorrection:
 			r.Corrected, r.Correction = true, milliseconds(value)
+		case tag == tagCorrectedFrom && len(value) == 8:
+			r.CorrectedFrom = unit.Instant(binary.BigEndian.Uint64(value))
+		case tag == tagKnownEnd && len(value) == 8:
+			r.KnownEnd = unit.Instant(binary.BigEndian.Uint64(value))
 		}
 	}
 	return r

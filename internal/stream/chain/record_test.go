@@ -28,13 +28,13 @@ func recorded(last Record, stretches ...stretch) (places []Place) {
 }
 
 func TestARecordIsReadAsItWasWritten(t *testing.T) {
-	want := Record{After: 1<<53 - 1, Late: true, Corrected: true, Correction: -100_000 * time.Hour}
+	want := Record{After: 1<<53 - 1, Late: true, Corrected: true, Correction: -100_000 * time.Hour, CorrectedFrom: 1e18, KnownEnd: 2e18}
 	for run := range uint64(5) {
 		want.Meet(Meeting{^run, -time.Duration(run) * 100_000 * time.Hour})
 	}
 	const fromALaterVersion = "\x63\x03abc"
 	link := fromALaterVersion + want.Link() + fromALaterVersion
-	if got := RecordOf(link); !reflect.DeepEqual(got, want) || len(link) > chunk.MaxLink*2/3 {
+	if got := RecordOf(link); !reflect.DeepEqual(got, want) || len(link) > chunk.MaxLink*7/8 {
 		t.Errorf("got %+v from %d bytes, want %+v", got, len(link), want)
 	}
 }
@@ -110,6 +110,15 @@ func TestARunThatIsDatedBeforeLowerNumbersIsNamedUnlessItKnewThem(t *testing.T) 
 	if show, _ := Part(places, ClocksOf(places), ByDate); lettersOf(show) != "abcdwxyz" {
 		t.Errorf("by date, the show is %s", lettersOf(show))
 	}
+}
+
+func TestARunOnAClockThatWasSetBackIsNotWovenIntoOneThatItKnew(t *testing.T) {
+	for _, later := range []string{"Stu..vwxyz", "STUVWXYZ"} {
+		for _, at := range []float64{95, 101} {
+			expect(t, recorded(Record{After: chunk.Number(4, 0)}, stretch{7, 4, 1, 100, "abcdef"}, stretch{8, 9, 900, at, later}), "abcdefstuvwxyz", "")
+		}
+	}
+	expect(t, recorded(Record{After: chunk.Number(4, 0)}, stretch{7, 4, 1, 100, "abcdef"}, stretch{8, 9, 900, 103, "defgh"}), "abcdefgh", "")
 }
 
 func TestACorrectionMovesAllDatesOfItsClock(t *testing.T) {

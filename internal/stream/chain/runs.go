@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -30,6 +31,7 @@ type run struct {
 	rank  int // in the order in which the runs are merged
 	clock *clock
 	loops map[uint32]bool // nil until inLoop needs it
+	alike map[*run]bool   // what sharesPictures has found
 }
 
 func (r *run) first() *second { return &r.seconds[0] }
@@ -43,7 +45,7 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 			count++
 		}
 		record := RecordOf(first.Link)
-		r := &run{seconds: seconds[:count], after: record.After, late: record.Late, clock: clocks.of(first.Place)}
+		r := &run{seconds: seconds[:count], after: record.After, late: record.Late, clock: clocks.of(first.Place), alike: map[*run]bool{}}
 		// Before there were records, only the places showed that a run had found the chunk which it continues.
 		if n := len(runs); first.Link == "" && n > 0 && runs[n-1].clock == r.clock && chunk.Follows(runs[n-1].last().Seq, first.Seq) {
 			r.after = runs[n-1].last().Seq
@@ -77,9 +79,27 @@ func (r *run) step(i int) time.Duration {
 func (r *run) hasMet(other *run) bool { return r.clock.root == other.clock.root }
 
 // beside reports whether r may hold some of the seconds of an earlier run. If they have not met, they must be of different origins, and overlap by their own dates.
+// A run that knew of the other came after it, unless their pictures bear those dates out: its clock may have been set back.
 func (r *run) beside(earlier *run) bool {
 	return r.hasMet(earlier) || !chunk.SameOrigin(r.first().Seq, earlier.first().Seq) &&
-		r.first().at < earlier.last().at.Add(halfChunk) && earlier.first().at < r.last().at.Add(halfChunk)
+		r.first().at < earlier.last().at.Add(halfChunk) && earlier.first().at < r.last().at.Add(halfChunk) &&
+		(!r.knewOf(earlier) || r.sharesPictures(earlier))
+}
+
+func (r *run) knewOf(earlier *run) bool {
+	return chunk.EpochOf(r.after) >= chunk.EpochOf(earlier.first().Seq)
+}
+
+// sharesPictures reports whether some chunk of r has the pictures of one of an earlier run's.
+func (r *run) sharesPictures(earlier *run) bool {
+	if _, known := r.alike[earlier]; !known {
+		prints := map[uint32]bool{}
+		for i := range earlier.seconds {
+			prints[earlier.seconds[i].Print] = true
+		}
+		r.alike[earlier] = slices.ContainsFunc(r.seconds, func(s second) bool { return prints[s.Print] })
+	}
+	return r.alike[earlier]
 }
 
 // continues reports whether the record of r puts an earlier run's chunk before all that r showed.
@@ -90,6 +110,6 @@ func (r *run) continues(s *second) bool {
 // mayPrecede reports whether r is dated wholly before a run with lower numbers, and no record says which came first.
 func (r *run) mayPrecede(lower *run) bool {
 	first := r.first()
-	knew := chunk.EpochOf(r.after) >= chunk.EpochOf(lower.first().Seq) || first.Link == "" && chunk.SameOrigin(first.Seq, lower.first().Seq)
+	knew := r.knewOf(lower) || first.Link == "" && chunk.SameOrigin(first.Seq, lower.first().Seq)
 	return !knew && !r.hasMet(lower) && r.last().at < lower.first().at
 }

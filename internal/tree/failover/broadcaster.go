@@ -42,6 +42,9 @@ type BroadcasterConfig struct {
 	OnDecisions func(decision.Set)
 	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it. It must not block.
 	OnOffAir func(off offair.Missed)
+	// SignedClocks are those of earlier processes. OnClock, if set, takes each that this one signs by. It must not block.
+	SignedClocks SignedClocks
+	OnClock      func(SignedClock)
 	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
 	Recall func(*chunk.Slice)
 	// Counter, if set, is what gives chunks their counts in Label and Retime.
@@ -72,6 +75,7 @@ type Broadcaster struct {
 
 	clock     sharedClock
 	wall      wallClock
+	pauses    pauses
 	partner   partner
 	evidence  evidence
 	ending    ending
@@ -83,6 +87,7 @@ type Broadcaster struct {
 
 	record      chain.Record
 	signedRun   uint64       // the last clock under which this node has begun a run
+	reserved    uint64       // the last number of its latest epoch
 	heardCounts chunk.Counts // the last that an asker has proved, which a whole crowd may bring
 	missedEpoch uint32       // the last in which it has archived seconds that the other origin missed
 
@@ -106,7 +111,8 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.noteEpoch(chunk.EpochOf(seq))
 		b.ending.own = append(b.ending.own, chunk.EpochOf(seq))
-		b.signedRun = b.clock.run
+		b.reserved = seq
+		b.noteSigning()
 		b.partner.hurry()
 		cfg.Reserve(seq)
 	}
@@ -132,9 +138,17 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 	b.clock.run = b.origin.Run()
 	b.late.leads[b.clock.run] = b.clock.offset
 	if b.origin.Slicer.Epoch() != 0 {
-		b.signedRun = b.clock.run
+		b.noteSigning()
 	}
 	b.origin.Slicer.Record, b.origin.Slicer.Counts = &b.record, b.cfg.Counter.Counts
+}
+
+// noteSigning records that the node signs by its present clock, once that has a name.
+func (b *Broadcaster) noteSigning() {
+	b.signedRun = b.clock.run
+	if b.cfg.OnClock != nil && b.signedRun != 0 {
+		b.cfg.OnClock(SignedClock{Run: b.signedRun, Lead: b.clock.offset - b.wall.lead, Last: b.reserved})
+	}
 }
 
 // signing is the Env of a Broadcaster that acts.
@@ -144,7 +158,7 @@ type signing struct {
 }
 
 func (e signing) Play(c *chunk.Chunk) {
-	e.b.late.released = c.Header
+	e.b.late.released, e.b.late.releasedAt = c.Header, e.b.clock.last
 	if e.b.partner.paired() {
 		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
 		e.b.releasedAt = e.b.clock.last

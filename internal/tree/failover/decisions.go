@@ -10,6 +10,9 @@ import (
 
 // This file has how a Broadcaster keeps the operator's decisions, and exchanges them with the other origin.
 
+// Decisions returns all that the node knows.
+func (b *Broadcaster) Decisions() decision.Set { return b.cfg.Decisions }
+
 // Decide merges decisions that were made here, and tells the other origin.
 func (b *Broadcaster) Decide(decisions ...decision.Decision) {
 	b.adopt(b.cfg.Decisions.Merge(decisions...))
@@ -67,6 +70,7 @@ func (b *Broadcaster) adopt(set decision.Set) {
 func (b *Broadcaster) followDecisions() {
 	b.cfg.Rate = cmp.Or(b.cfg.Decisions.Rate(), b.cfg.Rate)
 	b.cfg.Ended, _ = b.cfg.Decisions.Ended()
+	b.record.KnownEnd = b.cfg.Decisions.Get(decision.End).At
 	if o := b.origin; o != nil {
 		b.relay.Node().Rate = b.cfg.Rate
 		o.Slicer.SetRate(b.cfg.Rate)

@@ -47,6 +47,46 @@ func TestATimeOffAirReachesTheArchiveOnTheClockThatDatedItsChunks(t *testing.T) 
 	}
 }
 
+// hearOf gives the node a beacon with a stretch, from an origin on that stretch's clock, which is so far ahead.
+func (b *loneBackup) hearOf(off offair.Stretch, ahead time.Duration) {
+	m := &wire.Beacon{Run: off.Clock, Time: b.now.Add(ahead)}
+	m.Decisions, _ = decision.Set{}.WithEndOn(off.Clock, off.From, true).WithEndOn(off.Clock, off.To, false).Page(0, wire.MaxDecisions)
+	b.followPartner(b.now, m, 0, false)
+}
+
+func TestAnOriginNamesWhatItMadeOffAirBeforeItsRestarts(t *testing.T) {
+	b := newLoneBackup()
+	cfg := b.cfg
+	cfg.Backup, cfg.Reserve = false, func(seq uint64) { cfg.Reserved = seq }
+	cfg.OnClock = func(c SignedClock) { cfg.SignedClocks = cfg.SignedClocks.With(c) }
+	b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+	b.feed("abcd")
+	want := offair.Missed{Stretch: offair.Stretch{From: b.now - 3e9, To: b.now - 1e9, Clock: b.clock.run}, Last: cfg.Reserved}
+	for range 2 {
+		cfg.Restarted = true
+		cfg.Seed[1]++
+		b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+		b.feed("efg")
+	}
+	b.hearOf(want.On(7, time.Hour), time.Hour)
+	if named := b.cfg.Decisions.Missed(); !slices.Contains(named, want) {
+		t.Errorf("it names %v, want %v", named, want)
+	}
+}
+
+func TestAShortChunkJustBeforeAnEndAtTheOtherOriginWasOnAir(t *testing.T) {
+	b := newLoneBackup()
+	b.takeOver(b.now, OriginSilent)
+	b.Feed.BeginChunk(b.now, true)
+	b.Feed.Write(b.now, []byte("a"))
+	b.Feed.EndChunk(b.now + 1e8)
+	b.now += 2e9
+	b.hearOf(offair.Stretch{From: b.now - 15e8, To: b.now, Clock: b.clock.run}, 0)
+	if named := b.cfg.Decisions.Missed(); named != nil {
+		t.Errorf("it names %v", named)
+	}
+}
+
 func TestAnOriginThatRestartsAloneStillTellsItsArchiveWhatItMissed(t *testing.T) {
 	b := newLoneBackup()
 	set := decision.Set{}.WithEndOn(7, 10, true).WithEndOn(7, 20, false)

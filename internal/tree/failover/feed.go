@@ -132,7 +132,9 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	}
 	// A new connection goes on after a hole. The other origin's has none, so it is still given its time to take over.
 	waits := (f.connected || f.waiting != nil) && f.heldUntil != 0 && f.node.origin != nil && f.otherHasMore(now)
-	if st.Break, f.connected = f.connected, false; waits {
+	st.Break, f.connected = f.connected, false
+	f.node.pauses.noteChunk(st, st.Made.Add(-f.node.clock.offset))
+	if waits {
 		f.onAir, f.waiting = false, append(f.waiting, f.buffer.Begin(now, st))
 		f.heldUntil = min(f.heldUntil, f.wroteAt.Add(tuning.HoldShortChunk))
 		f.forgetIfEnded()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
@@ -17,9 +18,29 @@ import (
 // lateWord is what the node needs for that.
 type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
-	leads     map[uint64]time.Duration
-	startedAt unit.Instant // in the machine's time
-	released  chunk.Header // the last chunk that this process gave to viewers
+	leads      map[uint64]time.Duration
+	released   chunk.Header // the last chunk that this process gave to viewers
+	releasedAt unit.Instant // on that chunk's clock
+	startedAt  unit.Instant // in the machine's time
+}
+
+// SignedClock is a clock by which an origin has dated chunks.
+type SignedClock struct {
+	Run  uint64        `json:"run"`
+	Lead time.Duration `json:"lead_ns"` // over the computer's own clock
+	Last uint64        `json:"last"`    // no chunk of it has a higher number
+}
+
+// maxSignedClocks is how many restarts a split may outlast.
+const maxSignedClocks = 8
+
+// SignedClocks are an origin's latest, the oldest first. With them, a later process can name the chunks that an earlier one made off air.
+type SignedClocks []SignedClock
+
+// With returns a copy that ends with the given clock.
+func (cs SignedClocks) With(c SignedClock) SignedClocks {
+	others := slices.DeleteFunc(slices.Clone(cs), func(old SignedClock) bool { return old.Run == c.Run })
+	return bounded.Push(others, c, maxSignedClocks)
 }
 
 // compareClock notes the other origin's clock, from a beacon that was on its way for at most trip.
@@ -37,6 +58,10 @@ func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
 		return b.clock.offset, clock != 0
 	}
 	lead, known = b.late.leads[clock]
+	// A beacon's word comes first, since the computer's clock may have been set between two processes.
+	if i := slices.IndexFunc(b.cfg.SignedClocks, func(c SignedClock) bool { return c.Run == clock }); !known && i >= 0 {
+		return b.cfg.SignedClocks[i].Lead, true
+	}
 	return lead, known && clock != 0
 }
 
@@ -73,13 +98,15 @@ func (b *Broadcaster) newlyOffAir(merged decision.Set) offair.Stretches {
 // withMissed adds to a set which of this origin's chunks may be from a stretch that it has just heard of.
 func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch) decision.Set {
 	last := b.late.released
-	if dated := b.onClock(off, last.Run); dated.Clock != 0 && last.Time.Add(time.Second) > dated.From {
+	if dated := b.onClock(off, last.Run); dated.Clock != 0 && min(b.late.releasedAt, last.Time.Add(time.Second)) > dated.From {
 		set = set.WithMissed(now, off, dated, last.Seq)
 	}
-	// An earlier process has left no word of its clock, so this covers it only if it shared the stretch's.
 	lead, _ := b.lead(off.Clock)
-	if off.Clock != 0 && b.cfg.Reserved != 0 && off.From < b.late.startedAt.Add(lead) {
-		set = set.WithMissed(now, off, off, b.cfg.Reserved)
+	for _, earlier := range b.cfg.SignedClocks {
+		dated := b.onClock(off, earlier.Run)
+		if dated.Clock != 0 && off.From < b.late.startedAt.Add(lead) {
+			set = set.WithMissed(now, off, dated, earlier.Last)
+		}
 	}
 	return set
 }

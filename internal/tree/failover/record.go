@@ -45,7 +45,7 @@ func (b *Broadcaster) meet(run uint64, ahead time.Duration) {
 // leaveClock follows a change from the clock of the given run to one that is ahead of it by step.
 func (b *Broadcaster) leaveClock(run uint64, step time.Duration) {
 	former := b.record
-	b.record = chain.Record{}
+	b.record = chain.Record{KnownEnd: former.KnownEnd}
 	for _, m := range former.Met {
 		b.meet(m.Run, m.Ahead-step)
 	}
