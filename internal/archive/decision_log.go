@@ -29,8 +29,10 @@ type DecisionLog struct {
 }
 
 // DecisionLog is not open until the origin has read its disk, or some peer if that was lost.
-func (o *Origin) DecisionLog() (log DecisionLog, open bool) {
-	r := o.registrar.Load()
+func (o *Origin) DecisionLog() (log DecisionLog, open bool) { return DecisionLogOf(o.registrar.Load()) }
+
+// DecisionLogOf is Origin.DecisionLog for a registrar, which may be nil.
+func DecisionLogOf(r *registrar.Registrar) (log DecisionLog, open bool) {
 	if r == nil {
 		return log, false
 	}

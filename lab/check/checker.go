@@ -15,6 +15,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"umbra/lab/report"
@@ -86,6 +87,7 @@ type Checker struct {
 	partitions []partition
 	offAir     spans                    // from each end that the operator made to the reopening
 	decidedAt  map[time.Duration]PeerID // the origin at which each of those was made
+	logged     map[time.Duration]bool   // those that three keepers have taken
 	faults     []report.Fault
 	notes      []string
 	violations []report.Violation
@@ -141,3 +143,8 @@ func (c *Checker) measured(at time.Duration) bool { return at >= c.scenario.Meas
 
 // seconds is the number of chunks that begin during the run.
 func (c *Checker) seconds() int { return int((c.end + time.Second - 1) / time.Second) }
+
+// HasMisbehaved reports whether the scenario has ever made a process dishonest, or an earlier one of its peer.
+func (c *Checker) HasMisbehaved(id ProcID) bool {
+	return slices.ContainsFunc(c.peers[c.procs[id].peer], func(id ProcID) bool { return len(c.procs[id].dishonest) > 0 })
+}

@@ -14,9 +14,41 @@ const tellWithin = 2 * time.Second
 // SetEnded records that the operator has ended or reopened the broadcast, on the console of one origin.
 func (c *Checker) SetEnded(at time.Duration, origin PeerID, ended bool) {
 	if c.decidedAt == nil {
-		c.decidedAt = map[time.Duration]PeerID{}
+		c.decidedAt, c.logged = map[time.Duration]PeerID{}, map[time.Duration]bool{}
 	}
 	c.offAir, c.decidedAt[at] = c.offAir.set(at, ended), origin
+}
+
+// Logged records that three keepers have the decisions which an origin's process had made by the given time.
+func (c *Checker) Logged(by time.Duration, origin ProcID) {
+	for at, peer := range c.decidedAt {
+		if at <= by && at >= c.procs[origin].life.from && slices.Contains(c.peers[peer], origin) {
+			c.logged[at] = true
+		}
+	}
+}
+
+// dateSlack is how far off the origins' clocks, and a chunk's date, may be.
+const dateSlack = 300 * time.Millisecond
+
+// MustBeLeftOut reports whether one of the source's seconds was made off air, after an end that was not lost.
+func (c *Checker) MustBeLeftOut(index int) bool {
+	return slices.ContainsFunc(c.offAir, func(off span) bool {
+		_, lost := c.origins.firstMeeting(off.from)
+		return madeWithin(off, index) && !lost
+	})
+}
+
+// MayBeLeftOut reports whether a second may have been made off air, or after a reopening that was lost.
+func (c *Checker) MayBeLeftOut(index int) bool {
+	return slices.ContainsFunc(c.offAir, func(off span) bool {
+		_, lost := c.origins.firstMeeting(off.to)
+		return Due(index+1) > off.from-dateSlack && (lost || Due(index)-dateSlack < off.to)
+	})
+}
+
+func madeWithin(off span, index int) bool {
+	return Due(index+1) > off.from+dateSlack && Due(index) < off.to-dateSlack
 }
 
 // parted is when the two origins had no path to each other.
@@ -47,7 +79,7 @@ func (c *Checker) mayBeEnded(host HostID, down []spans) (ended spans) {
 }
 
 // firstMeeting returns when, after a decision, all the origins first ran and reached each other for tellWithin.
-// It also reports whether the one at which it was made lost its disk before that. The decision may have been on no other.
+// It also reports whether the one at which it was made lost its disk before that, and before it had told three keepers.
 func (o origins) firstMeeting(decided time.Duration) (met time.Duration, lost bool) {
 	apart := union(append(o.downtimes(), o.parted())...)
 	met = forever
@@ -55,7 +87,7 @@ func (o origins) firstMeeting(decided time.Duration) (met time.Duration, lost bo
 		met = meeting.from
 	}
 	harmed := o.run.Archive.harmed[o.run.decidedAt[decided]]
-	return met, slices.ContainsFunc(harmed, func(at time.Duration) bool { return at >= decided && at <= met })
+	return met, !o.run.logged[decided] && slices.ContainsFunc(harmed, func(at time.Duration) bool { return at >= decided && at <= met })
 }
 
 // judgeOffAir finds the seconds from off air that were played or archived. An origin that cannot have heard of the end goes on
@@ -66,9 +98,7 @@ func (c *Checker) judgeOffAir(viewers []viewer) {
 		if lost {
 			continue
 		}
-		// The origins' clocks, and a chunk's date, may be a little off.
-		const slack = 300 * time.Millisecond
-		isOff := func(index int) bool { return Due(index+1) > off.from+slack && Due(index) < off.to-slack }
+		isOff := func(index int) bool { return madeWithin(off, index) }
 		played := map[int]bool{}
 		for _, v := range viewers {
 			for index := v.firstIndex; index < v.nextIndex(); index++ {

@@ -57,6 +57,13 @@ var records = []recordCase{
 		r.SetEnded(at(23.5), OriginPeer+1, false)
 		r.watcher(58)
 	}},
+	{"playing through an end that keepers had before its origin lost its disk", OffAir, func(r run) {
+		r.SetEnded(at(20.5), OriginPeer, true)
+		r.Logged(at(20.5), 0)
+		r.Archive.Harm(at(20.5), OriginPeer)
+		r.SetEnded(at(23.5), OriginPeer, false)
+		r.watcher(58)
+	}},
 	{"archiving a second from off air", OffAir, func(r run) {
 		r.offAir = spans{{at(9), at(10)}}
 		for range 3 {

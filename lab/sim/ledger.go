@@ -93,6 +93,9 @@ func (s *simulation) noteListed() {
 		}
 		if entry, err := signed.Open(origin); err == nil {
 			seen[signed.Position()] = true
+			if entry.IsRecord() {
+				s.replay.records = append(s.replay.records, entry)
+			}
 			holders := make([][]check.PeerID, len(entry.Shelves))
 			for i, shelf := range entry.Shelves {
 				for _, holder := range shelf.Holders {

@@ -13,7 +13,7 @@ func TestNothingFromOffAirIsPlayedOrArchivedUnderRandomFaults(t *testing.T) {
 	skipUnderRace(t)
 	err := RunRandom(t.Context(), scenario.RandomOffAir, 1, 12, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		for _, v := range o.Report.Violations {
-			if v.Kind == check.OffAir || v.Kind == check.StaleReport {
+			if v.Kind == check.OffAir || v.Kind == check.StaleReport || v.Kind == ReplayOmits {
 				t.Errorf("seed %d: %+v", o.Report.Seed, v)
 				return
 			}

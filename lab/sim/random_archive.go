@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"umbra/internal/archive/placement"
+	"umbra/internal/net/identity"
+	"umbra/lab/check"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
 )
@@ -74,7 +76,7 @@ func (s *simulation) roomAtEndMB() float64 {
 	s.eachHost(func(h *host) {
 		var most int64
 		for _, a := range h.archivists {
-			if a.process == nil || a.keeper == nil {
+			if a.process == nil || a.keeper == nil || s.caughtLying(a.process) {
 				continue
 			}
 			if k := a.keeper.Status(); k.Reachable && !k.Retiring {
@@ -88,4 +90,14 @@ func (s *simulation) roomAtEndMB() float64 {
 		return 0
 	}
 	return float64(free[len(free)-placement.Quorum]) / 1e6
+}
+
+// caughtLying reports whether the scenario has had a keeper cheat, and a running origin has stopped counting it for that.
+func (s *simulation) caughtLying(keeper *process) bool {
+	key := identity.KeyOf(s.keeperKey(keeper.identity))
+	return s.checker.HasMisbehaved(keeper.id) && slices.ContainsFunc([]check.HostID{check.OriginHost, check.BackupHost}, func(id check.HostID) bool {
+		return slices.ContainsFunc(s.host(id).archivists, func(a *archivist) bool {
+			return a.registrar != nil && a.registrar.Roster.Distrusted(a.registrar.Now(), key)
+		})
+	})
 }

@@ -132,6 +132,9 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 		a.registrar = r
 		r.SetActing(a.process.origin.Full.Acting() != nil)
 		must(r.Run(a.ctx, func(ctx context.Context) {
+			if a.host.sim.scenario.Uses(scenario.End) {
+				task.Go(ctx, func() { a.exchangeDecisions(ctx) })
+			}
 			for task.Sleep(ctx, time.Second) {
 				// An origin that has just lost its list of keepers would give a worse link than the last.
 				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.Freshness.CaughtUp() {

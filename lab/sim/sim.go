@@ -134,8 +134,8 @@ func (s *simulation) finish() *report.Report {
 	var work Work
 	bytes := Bytes{}
 	var household householdFigures
-	s.checkReplay()
 	totals.Copies, totals.RoomMB = s.closeLedger(), s.roomAtEndMB()
+	s.checkReplay()
 	s.eachHost(func(h *host) {
 		h.shard.worker, h.now = s.workers[0], max(h.now, s.end)
 		household.add(h)

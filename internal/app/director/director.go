@@ -60,7 +60,7 @@ type Director struct {
 	clicks   map[decision.Key]click // guarded by deciding
 
 	applying sync.Mutex // held while decisions are carried out; it guards the next two
-	log      logExchange
+	log      LogExchange
 	cuts     cutFollower
 
 	programme atomic.Pointer[encodedNotes]
@@ -155,13 +155,13 @@ func (d *Director) apply() {
 	reopening := d.parts.Follow(s)
 	log, open := d.parts.Archive.DecisionLog()
 	if open {
-		d.learn(d.log.read(d.Decisions(), log, d.cfg.Flags, reopening)...)
+		d.learn(d.log.Read(d.Decisions(), log, d.cfg.Flags, reopening)...)
 	}
 	d.applyTelescopes()
 	informed := d.cfg.NewBroadcast || log.Synced || otherIsPresent(s) || time.Since(d.started) > hearWithin
 	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
 	if open {
-		d.log.write(d.Decisions(), log, d.parts.Archive.Record)
+		d.log.Write(d.Decisions(), log, d.parts.Archive.Record)
 	}
 }
 

@@ -11,14 +11,14 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-// logExchange merges the origin's decisions with the log, in both directions.
-type logExchange struct {
+// LogExchange merges the origin's decisions with the log, in both directions.
+type LogExchange struct {
 	logged  map[decision.Key]unit.Instant // the latest that the log has, or has been sent
 	moments momentExchange
 }
 
-// read returns the log's decisions that are later than the set's, and that an origin with these flags can take now.
-func (x *logExchange) read(set decision.Set, log archive.DecisionLog, flags Flags, reopening bool) (later []decision.Decision) {
+// Read returns the log's decisions that are later than the set's, and that an origin with these flags can take now.
+func (x *LogExchange) Read(set decision.Set, log archive.DecisionLog, flags Flags, reopening bool) (later []decision.Decision) {
 	for _, s := range log.Settings {
 		theirs := s.Decided()
 		switch {
@@ -35,8 +35,8 @@ func (x *logExchange) read(set decision.Set, log archive.DecisionLog, flags Flag
 	return append(later, x.moments.read(set.Merge(later...), log.Marks)...)
 }
 
-// write records the decisions that the log lacks, all in one entry, since some are judged together. What is only assumed is no decision.
-func (x *logExchange) write(set decision.Set, log archive.DecisionLog, record func(...catalogue.File) error) {
+// Write records the decisions that the log lacks, all in one entry, since some are judged together. What is only assumed is no decision.
+func (x *LogExchange) Write(set decision.Set, log archive.DecisionLog, record func(...catalogue.File) error) {
 	if x.logged == nil {
 		x.logged, x.moments.sent = map[decision.Key]unit.Instant{}, map[decision.Key]unit.Instant{}
 	}

@@ -38,20 +38,20 @@ func TestEveryDecisionComesBackFromTheLog(t *testing.T) {
 	set := d.WithEnd(someTime+20, true).WithEnd(someTime+30, false).WithEnd(someTime+40, true)
 
 	var log keptLog
-	var writer, reader logExchange
-	writer.write(set, archive.DecisionLog{}, log.record)
-	writer.write(set, archive.DecisionLog{}, log.record)
+	var writer, reader LogExchange
+	writer.Write(set, archive.DecisionLog{}, log.record)
+	writer.Write(set, archive.DecisionLog{}, log.record)
 	if moments := log.Moments(); log.entries != 1 || len(moments) != 1 || moments[0].Time.UnixMilli() != 9 {
 		t.Errorf("the log has %d entries, and the moments %v", log.entries, moments)
 	}
 	restored := started(t, stored{}, usual, someTime+50, false)
-	if got := restored.Merge(reader.read(restored, log.view(), usual, false)...); !slices.Equal(got.All(), set.All()) {
+	if got := restored.Merge(reader.Read(restored, log.view(), usual, false)...); !slices.Equal(got.All(), set.All()) {
 		t.Errorf("of %v,\nthe origin has %v", set.All(), got.All())
 	}
 
 	usual.Rate = 3 * unit.Mbps
 	restored = started(t, stored{}, usual, someTime+50, false)
-	restored = restored.Merge(reader.read(restored, log.view(), usual, true)...)
+	restored = restored.Merge(reader.Read(restored, log.view(), usual, true)...)
 	if ended, _ := restored.Ended(); ended || restored.Rate() != usual.Rate {
 		t.Errorf("with a new --stream and --reopen, the origin has %v", restored.All())
 	}
@@ -60,9 +60,9 @@ func TestEveryDecisionComesBackFromTheLog(t *testing.T) {
 func TestAnOriginThatIsRecoveringTakesAllFromTheArchiveButATelescope(t *testing.T) {
 	east, west := telescopeKey("east"), telescopeKey("west")
 	archived := []catalogue.Setting{{Key: string(titleKey), Value: "Totality", Seq: 1}, {Key: string(east), Value: "east", Seq: 1}, {Key: string(west), Seq: 1}}
-	var x logExchange
+	var x LogExchange
 	for _, recovering := range []bool{true, false} {
-		set := decision.Set{}.Merge(x.read(decision.Set{}, archive.DecisionLog{Settings: archived, Recovering: recovering}, Flags{}, false)...)
+		set := decision.Set{}.Merge(x.Read(decision.Set{}, archive.DecisionLog{Settings: archived, Recovering: recovering}, Flags{}, false)...)
 		if set.Get(titleKey).Value == "" || set.Get(west).At == 0 || (set.Get(east).Value == "") != recovering {
 			t.Errorf("recovering: %v, it took %v", recovering, set.All())
 		}
