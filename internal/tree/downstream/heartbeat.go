@@ -13,6 +13,9 @@ import (
 // mostLooks bounds the siblings that are searched for a leaf's heartbeat, because a server may have thousands of leaves.
 const mostLooks = 64
 
+// quickUplink, times the full picture's rate, sends a slice so fast that a child can judge its own downlink by it.
+const quickUplink = 1.5
+
 // lastHeartbeat is what a child was last told.
 type lastHeartbeat struct {
 	at       unit.Instant
@@ -29,6 +32,7 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		Path: p.Path, Base: st.node.Store.Base(), Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
 		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue, Trial: st.children.trialOf(ch),
 	}
+	m.Quick = st.node.Small() && st.node.Uplink.Line() >= st.node.Full().Rate.Times(quickUplink)
 	if holder := st.children.predecessor(ch); holder != nil {
 		m.Sibling = holder.id().Tag()
 	}
