@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/tree/upstream"
 )
 
 // This file has what package pictures needs to choose between the two pictures.
@@ -24,4 +25,13 @@ func (v *Viewer) AtRisk(now unit.Instant) bool { return v.up.AtRisk(now) }
 func (v *Viewer) StandInFor(now unit.Instant, full *Viewer) {
 	v.player.StandInFor(now, &full.player)
 	v.up.ExemptFromWitnessing() // the origins choose between themselves by the full picture
+}
+
+// HasSmall says whether the viewer can turn to the small picture. small is its node in that tree, or nil.
+func (v *Viewer) HasSmall(has bool, small *Viewer) {
+	width := upstream.UnknownWidth
+	if small != nil {
+		width = small.up.Width(v.node.Rate)
+	}
+	v.up.HasSmall(has, width)
 }

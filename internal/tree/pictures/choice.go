@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
 	"umbra/internal/tuning"
 )
 
@@ -100,10 +101,13 @@ func (v *Viewer) lacksFull(now unit.Instant) bool {
 
 // choose lets the small picture onto the screen while the full one is lacking. It gives the full picture up for a user who saves data, once the small one can take over.
 func (v *Viewer) choose(now unit.Instant) {
+	var small *tree.Viewer
 	if v.small != nil {
-		v.viewer.StandInFor(now, v.Full)
+		small = v.viewer
+		small.StandInFor(now, v.Full)
 		v.screen.need(v.lacksFull(now) || v.screen.awaitsKeyframe())
 	}
+	v.Full.HasSmall(v.Full.HearsOfSmall() && !v.cfg.Keeper, small)
 	c := &v.choice
 	ready := c.forgoes || v.screen.fullState != playout.Live || now.Sub(c.savingSince) >= saveAnywayAfter ||
 		v.small != nil && v.screen.smallState == playout.Live && now.Sub(c.savingSince) >= tuning.HandOverTime

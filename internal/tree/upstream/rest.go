@@ -17,6 +17,10 @@ const (
 	recoveredAfter = 30 * time.Second
 	// A line that was sound for that long is likely to recover, so its rests last at most one part in sagPart of the time since it gave up.
 	sagPart = 4
+	// A viewer that can play the small picture rests for at least awaitWidthFor, unless that shows sooner that its line may be wide.
+	awaitWidthFor = 6 * time.Second
+	// While the small picture shows the line to be too narrow, the viewer tries only every narrowRest, in case that is mistaken.
+	narrowRest = 5 * time.Minute
 )
 
 // restLengths are those of the first rests, and the last is that of all later ones. The first is short, because the parent may have been at fault.
@@ -31,7 +35,10 @@ type rest struct {
 	saggedAt unit.Instant
 	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
 	returnsTo wire.Intent
-	forgone   bool // the user wants no place in this tree
+	began     unit.Instant // the last rest did
+	hasSmall  bool         // the viewer can play the small picture meanwhile
+	width     Width        // as that shows it
+	forgone   bool         // the user wants no place in this tree
 }
 
 func (r *rest) resting() bool { return r.until != 0 }
@@ -42,13 +49,14 @@ func (r *rest) round(now unit.Instant) {
 	case r.forgone:
 		r.until, r.returnsTo = now, wire.Join
 		r.withdraw(now)
-	case r.resting() && (now >= r.until || u.finder.active || u.parent.link != nil):
+	case r.resting() && (now >= r.ends() || u.finder.active || u.parent.link != nil):
 		r.until = 0
 		if !u.finder.active && u.parent.link == nil {
 			u.finder.restart(now, r.returnsTo)
 		}
-	case u.parent.link != nil && r.due(now):
-		r.returnsTo = wire.Join
+	case r.resting():
+	case u.parent.link != nil && r.due(now) || r.hasSmall && r.dueForSmall(now):
+		r.began, r.returnsTo = now, wire.Join
 		if u.player.Admitted() && r.taken == 0 {
 			r.returnsTo = wire.Rescue
 		}
@@ -84,6 +92,32 @@ func (u *Upstream) Forgo(forgo bool) { u.rest.forgone = forgo }
 func (u *Upstream) LineIsSlow(now unit.Instant) bool {
 	return u.shortfall.proven() || u.shortfall.suspect() || u.WaitCause(now) == ForDownload
 }
+
+// ends returns when the present rest does.
+func (r *rest) ends() unit.Instant {
+	switch {
+	case !r.hasSmall || r.width == MayBeWide:
+		return r.until
+	case r.width == TooNarrow:
+		return r.began.Add(narrowRest)
+	}
+	return max(r.until, r.began.Add(awaitWidthFor))
+}
+
+// dueForSmall is due for a viewer that can play the small picture. A mistake costs it little, and each second in which the full one fills its line may be dark.
+func (r *rest) dueForSmall(now unit.Instant) bool {
+	u, line := r.u, &r.u.shortfall
+	switch {
+	case u.detached() && r.width == TooNarrow && (r.began == 0 || now.Sub(r.began) < narrowRest):
+		return true
+	case u.player.Admitted() && !line.tooSlow:
+		return line.suspect() && (r.width == TooNarrow || line.chokedAgain > 0 && u.player.Lateness(now) > fedLate)
+	}
+	return line.swamped && u.down.Children.OnlyHeld()
+}
+
+// HasSmall says whether the viewer can play the small picture, and what that has shown of its line.
+func (u *Upstream) HasSmall(has bool, width Width) { u.rest.hasSmall, u.rest.width = has, width }
 
 // length returns how long the next rest lasts.
 func (r *rest) length(now unit.Instant) time.Duration {

@@ -13,6 +13,15 @@ import (
 	"umbra/internal/tuning"
 )
 
+const (
+	// farTooSlow is the share of the stream's rate below which one interval can show a line to be too slow.
+	farTooSlow = 0.85
+	// longQueue is more than a keyframe makes on a line that carries the stream.
+	longQueue = 200 * time.Millisecond
+	// steadyGap is the longest time between datagrams on a full line. A stall, or a sender that waits for acknowledgements, leaves longer ones.
+	steadyGap = 60 * time.Millisecond
+)
+
 // shortfall notices when the viewer's own line cannot carry the stream. Several peers have had plenty to send,
 // and the stream has still come too slowly. It is sure sooner if two of them at once get no more through than one.
 type shortfall struct {
@@ -32,7 +41,13 @@ type shortfall struct {
 	carried     time.Duration // for how long the stream has come fast enough since the viewer last gave up
 	tooSlow     bool          // the viewer has given up, and its line has not carried the stream since
 
+	// swamped says that in the last interval the stream came far too slowly, without a pause, through a long queue or with heavy loss.
+	swamped bool
+	spacing spacing
+
 	intervalAt unit.Instant
+	paused     bool          // for longer than steadyGap
+	newest     time.Duration // the queue that the last datagram met
 	queue      time.Duration // the least that a datagram met in this interval
 	got, lost  uint32        // datagrams
 	bytes      int
@@ -43,12 +58,15 @@ type shortfall struct {
 // met takes the queue that arriving datagrams have met, and how many were lost before them.
 func (s *shortfall) met(queue time.Duration, got, lost int) {
 	s.queue, s.got, s.lost = min(s.queue, queue), s.got+uint32(got), s.lost+uint32(lost)
+	s.newest = queue
 }
 
 func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, head chunk.Pos, stream unit.Rate) {
 	if s.intervalAt == 0 {
 		s.intervalAt, s.enoughAt = now, now
 	}
+	s.spacing.arrived(now, p)
+	s.paused = s.paused || s.arrivedAt != 0 && now.Sub(s.arrivedAt) > steadyGap*time.Duration(p.Datagrams())
 	if now.Sub(s.arrivedAt) > tuning.LevelFor {
 		s.resumedAt = now
 	}
@@ -63,8 +81,9 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 	}
 	if span := now.Sub(s.intervalAt); span >= tuning.DownlinkInterval {
 		s.judge(now, unit.RateOf(s.bytes, span), stream)
+		s.swamped = !s.paused && s.enoughAt != now && unit.RateOf(s.bytes, span) < stream.Times(farTooSlow) && (s.newest > longQueue || lane.Lossy(s.got, s.lost))
 		s.tally(now, min(span, 2*tuning.DownlinkInterval)) // a longer one held a silence
-		s.intervalAt, s.bytes, s.changes = now, 0, 0
+		s.intervalAt, s.bytes, s.changes, s.paused = now, 0, 0, false
 		s.queue, s.got, s.lost = time.Hour, 0, 0
 	}
 }

@@ -1,0 +1,232 @@
+package pictures
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
+)
+
+const (
+	fullRate, smallRate = 2 * unit.Mbps, 300 * unit.Kbps
+	fastLine            = 50 * unit.Mbps
+)
+
+// home is an origin and one viewer, whose downlink has a deep queue.
+type home struct {
+	*testing.T
+	now          unit.Instant
+	passed       time.Duration
+	origin       *Origin
+	viewer       *Viewer
+	above, below *outbox
+
+	rate      unit.Rate
+	busyUntil unit.Instant
+	inFlight  []arrival
+	cutsFull  bool // the full picture's datagrams are lost
+
+	seconds   map[uint64]chunk.Picture // in which each was first played in time
+	fullSlot  time.Duration            // for how long the viewer has had one
+	smallSlot time.Duration
+}
+
+type arrival struct {
+	at unit.Instant
+	wire.Packet
+}
+
+// eye notes what one picture brings.
+type eye struct {
+	*outbox
+	home    *home
+	picture chunk.Picture
+}
+
+func (e eye) Play(c *chunk.Chunk) {
+	if _, had := e.home.seconds[c.Seq]; !had && e.home.now.Sub(c.Time) <= playout.MaxLag {
+		e.home.seconds[c.Seq] = e.picture
+	}
+}
+
+func newHome(t *testing.T, rate unit.Rate) *home {
+	t.Parallel()
+	h := &home{T: t, now: unit.Instant(1_800_000_000 * time.Second), rate: rate, seconds: map[uint64]chunk.Picture{}}
+	h.above, h.below = newOutbox(1, "203.0.113.1:7000"), newOutbox(2, "203.0.113.2:7000")
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	cfg := tree.Config{Self: h.above.id, Origins: []netip.AddrPort{h.above.addr}, Verifier: chunk.NewVerifier(key.Public().(ed25519.PublicKey)), Upload: 20 * unit.Mbps}
+	h.origin = NewOrigin(h.now, failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
+		Config: cfg, Key: key, Rate: fullRate, SmallRate: smallRate, Began: h.now, Reserve: func(uint64) {},
+	}}, h.above)
+	cfg.Self, cfg.Seed[0], cfg.Upload = h.below.id, 1, 0
+	h.viewer = NewViewer(h.now, ViewerConfig{ViewerConfig: tree.ViewerConfig{Config: cfg, Leaf: true}, Small: eye{h.below, h, chunk.Small}}, eye{h.below, h, chunk.Full})
+	return h
+}
+
+func (h *home) run(seconds float64) {
+	const step, latency, queue = 2 * time.Millisecond, 40 * time.Millisecond, 400 * time.Millisecond
+	for range int(seconds * float64(time.Second/step)) {
+		h.encode()
+		h.origin.Advance(h.now)
+		for _, train := range h.above.sent {
+			for i := range train.Datagrams() {
+				p := train
+				if train.Datagrams() > 1 {
+					p = train.Cut(i, 1)
+				}
+				if h.busyUntil.Sub(h.now) < queue && !(h.cutsFull && p.Picture == chunk.Full) {
+					h.busyUntil = max(h.busyUntil, h.now).Add(h.rate.Time(p.Size()))
+					h.inFlight = append(h.inFlight, arrival{h.busyUntil.Add(latency), p})
+				}
+			}
+		}
+		h.above.sent = nil
+		for ; len(h.inFlight) > 0 && h.inFlight[0].at <= h.now; h.inFlight = h.inFlight[1:] {
+			h.above.sent = append(h.above.sent, h.inFlight[0].Packet)
+		}
+		h.above.deliverEach(h.now, h.viewer)
+		h.viewer.Advance(h.now)
+		h.below.deliverEach(h.now, h.origin)
+		if !h.viewer.Parent().IsZero() {
+			h.fullSlot += step
+		}
+		if !h.viewer.SmallParent().IsZero() {
+			h.smallSlot += step
+		}
+		h.now, h.passed = h.now.Add(step), h.passed+step
+	}
+}
+
+// deliverEach gives a node all that was sent, each packet in its own picture.
+func (o *outbox) deliverEach(now unit.Instant, to tree.Node) {
+	for _, p := range o.sent {
+		o.sent = []wire.Packet{p}
+		o.deliver(now, to, p.Picture)
+	}
+}
+
+func (h *home) encode() {
+	const frame = 40 * time.Millisecond
+	feed, into := &h.origin.Full.Feed, h.passed%time.Second
+	if into == 0 {
+		feed.BeginChunk(h.now, true)
+	}
+	if into%frame == 0 {
+		feed.Write(h.now, make([]byte, fullRate.Bytes(frame)))
+	}
+	if into == time.Second-frame {
+		feed.EndChunk(h.now)
+	}
+	if into == 400*time.Millisecond && h.above.last != nil {
+		h.origin.AddSmall(h.above.last.Header, make([]byte, smallRate.Bytes(time.Second)))
+	}
+}
+
+func (h *home) expect(picture chunk.Picture, why Reason) {
+	h.Helper()
+	if s := h.viewer.Showing(h.now); s.Picture != picture || s.Why != why || s.State != playout.Live {
+		h.Errorf("after %v it shows %+v, want the %s picture, live, for %q", h.passed, s, picture, why)
+	}
+}
+
+// expectEverySecond checks that none was dark, and the order of the pictures.
+func (h *home) expectEverySecond(pictures ...chunk.Picture) {
+	h.Helper()
+	var shown []chunk.Picture
+	for seq := h.viewer.Played(); len(shown) < len(h.seconds); seq-- {
+		picture, played := h.seconds[seq]
+		if !played {
+			h.Fatalf("the second %d before the last was dark", h.viewer.Played()-seq)
+		}
+		shown = slices.Insert(shown, 0, picture)
+	}
+	if got := slices.Compact(shown); !slices.Equal(got, pictures) {
+		h.Errorf("the pictures were %v, want %v", got, pictures)
+	}
+}
+
+func TestAViewerThatLosesItsPlaceMissesNoSecond(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	h.cutsFull = true
+	h.run(15)
+	h.expect(chunk.Small, LostPlace)
+	h.cutsFull = false
+	h.run(25)
+	h.expect(chunk.Full, "")
+	h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
+	if h.viewer.small != nil {
+		t.Error("it is still in the small picture's tree")
+	}
+}
+
+func TestAShortRepairTakesNoSmallSlot(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	h.cutsFull = true
+	h.run(0.8)
+	h.cutsFull = false
+	h.run(10)
+	h.expectEverySecond(chunk.Full)
+	if h.smallSlot != 0 {
+		t.Errorf("it had a small slot for %v", h.smallSlot)
+	}
+}
+
+func TestASlowLineSoonPlaysTheSmallPictureAndLeavesTheFullOneAlone(t *testing.T) {
+	for _, rate := range []unit.Rate{600 * unit.Kbps, unit.Mbps, 1500 * unit.Kbps} {
+		t.Run(fmt.Sprint(rate.InMbps(), " Mbps"), func(t *testing.T) {
+			h := newHome(t, rate)
+			h.run(6)
+			h.expect(chunk.Small, SlowLine)
+			h.run(200)
+			h.expectEverySecond(chunk.Small)
+			if h.fullSlot > 3*time.Second {
+				t.Errorf("it held a full slot for %v", h.fullSlot)
+			}
+			h.rate = fastLine
+			h.run(6)
+			h.expect(chunk.Full, "")
+		})
+	}
+}
+
+func TestALineThatIsSlowForAWhileMissesNoSecondAndComesBack(t *testing.T) {
+	for _, rate := range []unit.Rate{600 * unit.Kbps, unit.Mbps, 1500 * unit.Kbps} {
+		t.Run(fmt.Sprint(rate.InMbps(), " Mbps"), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.run(10)
+			h.rate = rate
+			h.run(100)
+			h.expect(chunk.Small, SlowLine)
+			h.rate = fastLine
+			h.run(6)
+			h.expect(chunk.Full, "")
+			h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
+		})
+	}
+}
+
+func TestSavingDataGivesTheFullPlaceUpAndMissesNoSecond(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	h.viewer.SaveData(h.now, true)
+	h.run(10)
+	h.expect(chunk.Small, SavingData)
+	if children := h.origin.Status(h.now).Children; len(children) != 0 {
+		t.Errorf("the origin still sends the full picture to %v", children)
+	}
+	h.viewer.SaveData(h.now, false)
+	h.run(10)
+	h.expect(chunk.Full, "")
+	h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
+}
