@@ -31,10 +31,7 @@ const (
 )
 
 // ffmpeg encodes one chunk at a time.
-type ffmpeg struct {
-	program string
-	rate    unit.Rate
-}
+type ffmpeg struct{ program string }
 
 // encode returns the small chunk's settings and frames.
 func (f ffmpeg) encode(ctx context.Context, s second) (media.Content, error) {
@@ -86,9 +83,9 @@ func inputFile(s second, sound []media.Frame) ([]byte, error) {
 }
 
 func (f ffmpeg) arguments(s second) []string {
-	videoRate, sound := f.rate, "-an"
+	videoRate, sound := s.rate, "-an"
 	if s.settings.Audio != (media.Audio{}) {
-		soundRate := min(max(f.rate/soundPart, leastSound), mostSound)
+		soundRate := min(max(s.rate/soundPart, leastSound), mostSound)
 		videoRate -= soundRate
 		sound = fmt.Sprintf("-c:a aac -ac 1 -ar %d -b:a %d", s.settings.Audio.Rate, soundRate)
 	}
@@ -104,7 +101,7 @@ func (f ffmpeg) arguments(s second) []string {
 // filters pick the chunk's pictures, and give them one frame rate, since players take a change of it for a break.
 func (f ffmpeg) filters(s second) string {
 	count, shown := len(s.smallFrames()), s.start()+s.keyframe.Delay-s.pictures[0].DTS
-	shrink := fmt.Sprintf("min(1,sqrt(%.0f/(iw*sar*ih)))", float64(f.rate)/bitsPerPixel)
+	shrink := fmt.Sprintf("min(1,sqrt(%.0f/(iw*sar*ih)))", float64(s.rate)/bitsPerPixel)
 	return strings.Join([]string{
 		fmt.Sprintf("setpts=PTS-(%d)", shown),
 		fmt.Sprintf("fps=%d/%d:start_time=0:eof_action=pass", media.Ticks(count)*media.Second, s.length()),

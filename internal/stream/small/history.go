@@ -3,6 +3,7 @@ package small
 import (
 	"slices"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
@@ -20,6 +21,8 @@ const (
 // second is a full chunk, with all that is needed to decode it by itself. It is never changed.
 type second struct {
 	media.Content
+	// rate is what its small chunk may take.
+	rate unit.Rate
 	// continues says that it follows the last one with no gap or break.
 	continues bool
 	// settings and keyframe are the newest. They are zero until a keyframe has come.
@@ -33,7 +36,8 @@ type second struct {
 
 func (s second) start() media.Ticks { return s.Video[0].DTS }
 
-func (s second) length() media.Ticks { return (&media.Segment{Video: s.Video}).Length() }
+// length is never zero, even for a posted chunk whose one picture has no length.
+func (s second) length() media.Ticks { return max(1, (&media.Segment{Video: s.Video}).Length()) }
 
 // smallFrames returns the times of the small chunk's pictures. It takes every nth of the full ones, so that motion stays even.
 // They are shown as long after their decoding as the full picture's are, which keeps both in step with the sound.

@@ -2,6 +2,7 @@ package small
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
@@ -89,7 +90,6 @@ func TestABrokenFFmpegCostsNoChunk(t *testing.T) {
 		}
 		made := make(chan Chunk, 1)
 		m := running(t, Config{Rate: testRate, FFmpeg: program, Patience: c.patience, Made: func(c Chunk) { made <- c }})
-		m.Add(&chunk.Chunk{Parts: [][]byte{[]byte("a chunk that holds no video")}})
 		m.Add(signed(t, []media.Content{blackSecond(0)})[0])
 		got := <-made
 		if got.Header.Seq != firstSeq || got.Method != Thinned || !strings.Contains(got.Why.Error(), c.why) {
@@ -110,4 +110,54 @@ func TestAddNeverWaits(t *testing.T) {
 	if taken < maxWaiting || taken > 2*maxWaiting+2 {
 		t.Errorf("it took %d chunks while none was delivered", taken)
 	}
+}
+
+// collecting starts a Maker, and returns what it makes.
+func collecting(t *testing.T, program string) (*Maker, <-chan Chunk) {
+	made := make(chan Chunk, maxWaiting)
+	return running(t, Config{Rate: testRate, FFmpeg: program, Patience: time.Minute, Made: func(c Chunk) { made <- c }}), made
+}
+
+func TestABackupEncodesItsFirstChunkThoughThatHasNoKeyframe(t *testing.T) {
+	full := signed(t, show(t, 2, 30, ""))
+	m, made := collecting(t, "ffmpeg")
+	m.Follow(full[0])
+	m.Add(full[1])
+	got := <-made
+	if got.Header.Seq != full[1].Seq || got.Method != Encoded {
+		t.Errorf("the first chunk is %d, and %s because %v", got.Header.Seq, got.Method, got.Why)
+	}
+}
+
+func TestABackupLearnsThatFFmpegFailsWhileItStandsBy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, made := collecting(t, noFFmpeg)
+		m.Follow(signed(t, []media.Content{blackSecond(0)})[0])
+		synctest.Wait()
+		if m.Failure() == nil || len(made) != 0 {
+			t.Errorf("it made %d chunks, and its failure is %v", len(made), m.Failure())
+		}
+	})
+}
+
+func TestASuppliedChunkGoesWithItsOwnFullOne(t *testing.T) {
+	m, made := collecting(t, noFFmpeg)
+	for _, name := range []string{"never signed", "first", "third"} {
+		m.Supply(sha256.Sum256([]byte(name)), []byte("small "+name))
+	}
+	for i, c := range []struct{ full, want string }{{"first", "small first"}, {"second", ""}, {"third", "small third"}} {
+		m.Add(&chunk.Chunk{Header: chunk.Header{Seq: uint64(i)}, Parts: [][]byte{[]byte(c.full)}})
+		got := <-made
+		if got.Header.Seq != uint64(i) || string(got.Bytes) != c.want || (got.Method == None) != (c.want == "") {
+			t.Errorf("for the %s chunk it made %+v", c.full, got)
+		}
+	}
+}
+
+func TestAPictureOfNoLengthIsThinned(t *testing.T) {
+	instant := blackSecond(0)
+	instant.Video[0].Length = 0
+	m, made := collecting(t, noFFmpeg)
+	m.Add(signed(t, []media.Content{instant})[0])
+	wantMethods(t, []Chunk{<-made}, Thinned)
 }

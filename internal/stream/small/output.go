@@ -37,8 +37,9 @@ type output struct {
 	lineage media.Lineage
 }
 
-func (o *output) next(full chunk.Header, s second, encoded outcome) Chunk {
-	made := Chunk{Header: chunk.Header{Run: full.Run, Seq: full.Seq, Time: full.Time, Counts: full.Counts, Link: full.Link}, Method: Encoded, Why: encoded.err}
+func (o *output) next(header chunk.Header, s second, encoded outcome) Chunk {
+	o.budget.rate = s.rate
+	made := Chunk{Header: header, Method: Encoded, Why: encoded.err}
 	content := encoded.content
 	if made.Why == nil {
 		made.Bytes, made.Why = o.pack(content, s)

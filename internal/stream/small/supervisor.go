@@ -17,7 +17,8 @@ const (
 )
 
 var (
-	errLate       = errors.New("ffmpeg is too slow")
+	// ErrLate is the failure of an ffmpeg that hangs, or lacks processor time.
+	ErrLate       = errors.New("ffmpeg is too slow")
 	errNoKeyframe = errors.New("the full picture has had no keyframe to start from")
 )
 
@@ -55,20 +56,37 @@ func (v *supervisor) start(ctx context.Context, s second) <-chan outcome {
 		v.running.Go(func() { done <- v.run(ctx, s, v.patience) })
 	default:
 		done <- outcome{err: v.failure}
-		if !time.Now().Before(v.retryAt) {
-			v.retryAt = time.Now().Add(retryEvery)
-			v.running.Go(func() { v.retry(ctx, s) })
-		}
+		v.retryIfDue(ctx, s)
 	}
 	return done
 }
 
-// retry allows half the usual time, so that an ffmpeg which only just keeps up is not used and dropped in turn.
-func (v *supervisor) retry(ctx context.Context, s second) {
-	tried := v.run(ctx, s, v.patience/2)
-	if tried.err == nil {
-		v.setFailure(nil)
+// rehearse tries ffmpeg now and then on a chunk that nobody needs.
+func (v *supervisor) rehearse(ctx context.Context, s second) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if s.pictures != nil {
+		v.retryIfDue(ctx, s)
 	}
+}
+
+// retryIfDue allows half the usual time after a failure, so that an ffmpeg which only just keeps up is not used and dropped in turn.
+// The caller holds the lock.
+func (v *supervisor) retryIfDue(ctx context.Context, s second) {
+	if time.Now().Before(v.retryAt) {
+		return
+	}
+	v.retryAt = time.Now().Add(retryEvery)
+	limit := v.patience
+	if v.failure != nil {
+		limit /= 2
+	}
+	v.running.Go(func() {
+		tried := v.run(ctx, s, limit)
+		if tried.err == nil {
+			v.setFailure(nil)
+		}
+	})
 }
 
 func (v *supervisor) run(ctx context.Context, s second, limit time.Duration) (o outcome) {
@@ -81,12 +99,18 @@ func (v *supervisor) run(ctx context.Context, s second, limit time.Duration) (o 
 	case <-ctx.Done():
 	}
 	if ctx.Err() != nil {
-		o.err = errLate
+		o.err = ErrLate
 	}
 	if o.err != nil {
 		v.setFailure(o.err)
 	}
 	return o
+}
+
+func (v *supervisor) lastFailure() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.failure
 }
 
 func (v *supervisor) setFailure(err error) {
