@@ -41,7 +41,7 @@ func TestViewerSettingsByKeyboard(t *testing.T) {
 
 func TestQueuedViewerIsTold(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--upload", oneSlot, "--title", "Luxor", "--starts", time.Now().Add(90*time.Minute).UTC().Format(time.RFC3339))
+	origin := startOrigin(t, "--upload", oneSlot, "--small", "off", "--title", "Luxor", "--starts", time.Now().Add(90*time.Minute).UTC().Format(time.RFC3339))
 	publish(t, origin.RTMPURL)
 	watching := startViewer(t, origin.Link, "--max-upload", "1Mbps")
 	watching.waitState("live")

@@ -70,7 +70,7 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 
 func TestAPageInTheQueuePlaysFromAGatewayThatRedirects(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--upload", "3Mbps") // one slot, which the gateway takes
+	origin := startOrigin(t, "--upload", "3Mbps", "--small", "off") // one slot, which the gateway takes
 	publishClock(t, origin.RTMPURL)
 	edge := ownPort(t)
 	startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", edge, "--upload", "1Mbps")).waitState("live")

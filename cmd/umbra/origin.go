@@ -33,6 +33,7 @@ func newOriginCommand() *cobra.Command {
 	flags := cmd.Flags()
 	upload := addParsedFlag(cmd, "upload", "60Mbps", quantity.Rate, "the upload `RATE` that the origin may use")
 	stream := addParsedFlag(cmd, "stream", "2Mbps", quantity.Rate, "the stream's `RATE`, picture and sound together")
+	smallRate := addSmallFlag(cmd)
 	flags.StringVar(&cfg.RTMP, "rtmp", "", "`ADDR` for RTMP encoders, or off (default 127.0.0.1:1935)")
 	flags.StringVar(&cfg.SRT, "srt", "", "UDP `ADDR` for SRT encoders (default off)")
 	stdin := flags.Bool("stdin", false, "read MPEG-TS from standard input")
@@ -55,6 +56,11 @@ func newOriginCommand() *cobra.Command {
 				return fmt.Errorf("--backup: %w", err)
 			}
 			cfg.Backup = &link
+		}
+		var err error
+		cfg.Small, err = smallRate(*stream.value)
+		if err != nil {
+			return err
 		}
 		ctx, options, input := serve.start(cmd, *stdin, greetOperator)
 		cfg.Options, cfg.Upload, cfg.Rate = options, *upload.value, *stream.value

@@ -42,15 +42,28 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	root.pairWith(o.relay)
 	limits := local.OriginLimits
 	limits.MinSlots = 0
-	root.small, root.node.Limits = true, &limits
+	root.node.Limits = &limits
 	r := &SmallRoot{Node: root, Mirror: mirror, own: root, full: o, reserve: reserve.Reserve{Values: root.node.Tuning}, steeredAt: now}
+	r.SetRate(cfg.Rate)
 	r.steer(now)
 	return r
 }
 
+// SetRate changes the small picture's rate. With zero, bulletins stop offering it, so its viewers leave and no upload is kept for it.
+func (r *SmallRoot) SetRate(rate unit.Rate) {
+	r.own.small, r.full.small = rate != 0, rate != 0
+	if rate != 0 {
+		r.own.node.Rate = rate
+		r.Mirror.SetRate(rate)
+	}
+}
+
 // steer decides afresh how much upload is kept for the small picture. The next bulletins of both trees ask for that.
 func (r *SmallRoot) steer(now unit.Instant) {
-	kept := r.reserve.Round(min(now.Sub(r.steeredAt), time.Second), r.full.counted(), r.own.counted())
+	var kept wire.Kept
+	if r.full.small {
+		kept = r.reserve.Round(min(now.Sub(r.steeredAt), time.Second), r.full.counted(), r.own.counted())
+	}
 	r.own.kept, r.full.kept, r.steeredAt = kept, kept, now
 	r.full.node.Allot(&wire.SignedBulletin{Bulletin: wire.Bulletin{Run: r.full.run, Time: now}, Kept: kept})
 }

@@ -8,6 +8,7 @@ import (
 // Audience counts the people of a broadcast. Each is in one of the three figures.
 type Audience struct {
 	Watching int `json:"watching"` // playing
+	Small    int `json:"small"`    // playing the small picture
 	Behind   int `json:"behind"`   // admitted, but behind or cut off
 	Queue    int `json:"queue"`    // waiting to be admitted
 	// Unheard were counted lately and are not now. Each of the three figures may be too low by that many, unless they have left.

@@ -58,10 +58,11 @@ type Status struct {
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.
-	Showing   *Showing   `json:"showing,omitempty"`
-	Origin    *Origin    `json:"origin,omitempty"`
-	Backup    *Backup    `json:"backup,omitempty"`
-	Directing *Directing `json:"directing,omitempty"`
+	Showing      *Showing      `json:"showing,omitempty"`
+	Origin       *Origin       `json:"origin,omitempty"`
+	Backup       *Backup       `json:"backup,omitempty"`
+	Directing    *Directing    `json:"directing,omitempty"`
+	SmallPicture *SmallPicture `json:"small_picture,omitempty"`
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`

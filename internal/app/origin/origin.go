@@ -17,6 +17,7 @@ import (
 	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
+	"umbra/internal/app/shrinker"
 	"umbra/internal/app/web"
 	"umbra/internal/archive"
 	"umbra/internal/base/unit"
@@ -53,6 +54,7 @@ type Config struct {
 	Entries     []string      // likewise, the entry peers for the link
 	Upload      unit.Rate
 	Rate        unit.Rate // the stream's
+	Small       unit.Rate // the small picture's, or zero for none
 	Telescopes  []string  // each gets a stream key of its own
 	Title       string
 	StartsMS    int64        // when the show begins, in Unix milliseconds, or zero
@@ -68,6 +70,7 @@ type origin struct {
 	record     *record
 	recordLost bool // the key is old, and nothing else is left of earlier runs
 	source     *source
+	small      *shrinker.Shrinker
 	ingest     *ingest.Ingest
 	listening  listening
 	director   *director.Director
@@ -109,6 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.route()
 	o.Go(o.record.run)
 	o.Go(o.history.run)
+	o.Go(o.small.Run)
 	o.EachSecond(o.watcher())
 	o.EachSecond(o.followWallClock)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
@@ -165,16 +169,21 @@ func (o *origin) makeRoot() (err error) {
 			}
 		})
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
+	o.small = o.newShrinker()
+	o.source = &source{small: o.small, health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
 	counts, reopen := newHLSCounts(o.record), o.reopens()
 	err = o.NewPeer(peer.Config{
-		Key:    o.machineKey(),
-		Sink:   chunkSink(keep.Chunk),
+		Key: o.machineKey(),
+		Sink: chunkSink(func(c *chunk.Chunk) {
+			keep.Chunk(c)
+			o.small.Add(c)
+		}),
 		Stream: func(channel io.ReadWriteCloser, _ netip.AddrPort) { keep.ServeTab(channel, o.Socket.ShareQUICLimit) },
 		Origin: &failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
 			Rate:       o.director.Rate(),
+			SmallRate:  o.small.Rate(),
 			Began:      unit.Instant(o.Key.Made.UnixNano()),
 			Restarted:  !o.FreshKey,
 			Reserved:   o.record.reserved(),
@@ -190,7 +199,11 @@ func (o *origin) makeRoot() (err error) {
 			Dropped:    o.record.drop,
 			Backup:     o.cfg.Backup != nil,
 		},
-			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow, Counter: counts,
+			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, Counter: counts,
+			OnOthersChunk: func(c *chunk.Chunk) {
+				counts.follow(c)
+				o.small.Follow(c)
+			},
 			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			SignedClocks: o.record.current().Clocks, OnClock: o.record.noteClock,
 			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
@@ -210,6 +223,7 @@ func (chunkSink) Gap(_, _ uint64)       {}
 func (o *origin) route() {
 	o.Serve(o.guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
+		s.SmallPicture = o.small.Status()
 		s.Directing = o.director.Directing()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
 		s.Telescopes = o.director.Telescopes()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/app/peer"
+	"umbra/internal/app/shrinker"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
@@ -33,6 +34,7 @@ type source struct {
 	ended  func() bool
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
 	drops  dropReporter
+	small  *shrinker.Shrinker
 	posted atomic.Bool  // the newest chunk came from a POST
 	lost   atomic.Int64 // the time.Duration of video that went missing on its way from the encoders, while it would have been on air
 
@@ -220,17 +222,18 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case err == errEnded:
 		code = http.StatusConflict
-	case err == errTooLarge:
+	case err == errTooLarge || err == errSmallTooLarge:
 		code = http.StatusRequestEntityTooLarge
 	}
 	w.Header().Set("Connection", "close")
 	http.Error(w, err.Error(), code)
 }
 
-// copy passes bytes on as they come. It skips state and gap records, so one
+// copy passes bytes on as they come. It skips state and gap records, and small chunks that have a number, so one
 // broadcast's /played can feed another.
 func (f *feed) copy(in *framing.Reader) error {
 	buffer := make([]byte, readBytes)
+	var small postedSmall
 	for {
 		line, err := in.Next()
 		switch {
@@ -238,7 +241,13 @@ func (f *feed) copy(in *framing.Reader) error {
 			return nil
 		case err != nil:
 			return err
-		case line.Event != framing.Chunk:
+		case line.Event != framing.Chunk || line.Picture == chunk.Small && line.Seq != 0:
+			continue
+		case line.Picture == chunk.Small:
+			small, err = readPostedSmall(in, line.Size)
+			if err != nil {
+				return err
+			}
 			continue
 		case line.Size > chunk.MaxSize:
 			return errTooLarge
@@ -249,6 +258,7 @@ func (f *feed) copy(in *framing.Reader) error {
 		for left := line.Size; ; {
 			n, err := in.Read(buffer)
 			left -= n
+			small.follow(f.small, buffer[:n], left == 0)
 			f.write(buffer[:n], left == 0)
 			if left == 0 {
 				break

@@ -44,10 +44,13 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 		if standsBy {
 			crowd.look(httpapi.Audience{}, 0) // the other origin's console tells of the audience
 		}
+		var onSmall int
 		if audience := s.Origin.Audience; audience != nil {
+			onSmall = audience.Small
 			o.history.add(sampleOf(s))
 			crowd.look(*audience, s.Origin.Spare)
 		}
+		o.small.Look(standsBy, onSmall)
 		o.warnIfUnreached(!p.Origin.Reached && !standsBy && seconds >= unreachedSeconds)
 		o.Health.RaiseIf(len(p.Origin.Outdated) > 0, outdatedPrograms(p.Origin.Outdated))
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)

@@ -212,6 +212,11 @@ func (p *Peer) AddEntries(addrs []netip.AddrPort) {
 	p.Do(func(node tree.Node, _ unit.Instant) { node.(*pictures.Viewer).AddEntries(addrs) })
 }
 
+// SetSmallRate changes the rate of an origin's small picture. With zero there is none.
+func (p *Peer) SetSmallRate(rate unit.Rate) {
+	p.Do(func(node tree.Node, _ unit.Instant) { node.(*pictures.Origin).SetSmallRate(rate) })
+}
+
 // AddSmall gives an origin the small chunk for a full one that it has signed. It keeps data.
 func (p *Peer) AddSmall(h chunk.Header, data []byte) {
 	p.Do(func(node tree.Node, _ unit.Instant) { node.(*pictures.Origin).AddSmall(h, data) })

@@ -76,6 +76,12 @@ func WriteSourceLine(w io.Writer, size int) error {
 	return err
 }
 
+// WriteSmallSource gives POST /source the small chunk for the next full one.
+func WriteSmallSource(w io.Writer, data []byte) error {
+	_, err := fmt.Fprintf(w, `{"event":"chunk","size":%d,"picture":"%s"}`+"\n%s", len(data), chunk.Small, data)
+	return err
+}
+
 // Reader reads records in the manner of archive/tar: Next gives a line, and Read then gives that
 // chunk's bytes as they arrive. It never holds a whole chunk, so `size` cannot make it allocate.
 type Reader struct {

@@ -99,6 +99,9 @@ func (m *Mirror) Add(h chunk.Header, data []byte) {
 	m.newest, m.waiting = h.Seq, append(m.waiting, m.cfg.Signer.Chunk(h, [][]byte{data}))
 }
 
+// SetRate declares another rate, from the next slice on.
+func (m *Mirror) SetRate(rate unit.Rate) { m.cfg.Rate, m.next.Rate = rate, rate }
+
 func (m *Mirror) pace() unit.Rate { return m.cfg.Rate.Times(mirrorPace) }
 
 // Shown does nothing, because the full picture's Slicer alone moves the numbers on.

@@ -116,7 +116,7 @@ func (m *Maker) add(full input) bool {
 }
 
 // Run makes chunks until ctx ends. No ffmpeg outlives it.
-func (m *Maker) Run(ctx context.Context) {
+func (m *Maker) Run(ctx context.Context) error {
 	jobs := make(chan job, maxWaiting)
 	var delivering sync.WaitGroup
 	delivering.Go(func() { m.deliver(ctx, jobs) })
@@ -124,6 +124,7 @@ func (m *Maker) Run(ctx context.Context) {
 	close(jobs)
 	delivering.Wait()
 	m.encoder.running.Wait()
+	return nil
 }
 
 // job is a chunk that ffmpeg may be working on.

@@ -18,8 +18,9 @@ const (
 
 var (
 	// ErrLate is the failure of an ffmpeg that hangs, or lacks processor time.
-	ErrLate       = errors.New("ffmpeg is too slow")
-	errNoKeyframe = errors.New("the full picture has had no keyframe to start from")
+	ErrLate = errors.New("ffmpeg is too slow")
+	// ErrNoKeyframe is why a chunk cannot be decoded.
+	ErrNoKeyframe = errors.New("the full picture has had no keyframe to start from")
 )
 
 // outcome is what ffmpeg made of one chunk, or why it made nothing.
@@ -51,7 +52,7 @@ func (v *supervisor) start(ctx context.Context, s second) <-chan outcome {
 	done := make(chan outcome, 1)
 	switch {
 	case s.pictures == nil:
-		done <- outcome{err: errNoKeyframe}
+		done <- outcome{err: ErrNoKeyframe}
 	case v.failure == nil:
 		v.running.Go(func() { done <- v.run(ctx, s, v.patience) })
 	default:

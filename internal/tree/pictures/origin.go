@@ -3,6 +3,7 @@
 package pictures
 
 import (
+	"cmp"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -17,17 +18,26 @@ type Origin struct {
 	nodes
 	Full *failover.Broadcaster
 
-	cfg     tree.OriginConfig // the small root's
+	cfg     tree.OriginConfig // the small root's, with the last rate that was not zero
+	rate    unit.Rate         // at which the small picture is offered
 	follows *tree.Origin
 	root    *tree.SmallRoot
 }
 
 // NewOrigin returns an origin that also sends the small picture, if cfg has one.
 func NewOrigin(now unit.Instant, cfg failover.BroadcasterConfig, env tree.Env) *Origin {
-	o := &Origin{cfg: tree.OriginConfig{Key: cfg.Key, Rate: cfg.SmallRate, Restarted: cfg.Restarted}}
+	o := &Origin{rate: cfg.SmallRate, cfg: tree.OriginConfig{Key: cfg.Key, Rate: cfg.SmallRate, Restarted: cfg.Restarted}}
 	o.Full = failover.NewBroadcaster(now, cfg, env)
 	o.nodes = nodes{Node: o.Full, network: env, config: cfg.Config}
 	return o
+}
+
+// SetSmallRate changes the small picture's rate. With zero there is none, but its root stays, because a new one would sign the same positions again.
+func (o *Origin) SetSmallRate(rate unit.Rate) {
+	o.rate, o.cfg.Rate = rate, cmp.Or(rate, o.cfg.Rate)
+	if o.small != nil {
+		o.root.SetRate(rate)
+	}
 }
 
 // AddSmall takes the small chunk for a full one that this origin has signed, and keeps data.
@@ -60,6 +70,7 @@ func (o *Origin) follow(now unit.Instant, acting *tree.Origin) {
 	broadcastNow := o.Full.Status(now).OriginNow
 	o.cfg.Config = o.smallConfig(nil)
 	o.root = acting.NewSmallRoot(broadcastNow, o.cfg, smallEnv{Network: o.network})
+	o.root.SetRate(o.rate)
 	o.small, o.cfg.Restarted = onClock{o.root, broadcastNow.Sub(now)}, true
 }
 
