@@ -15,8 +15,8 @@ const (
 	Firefox  = "firefox-esr"
 )
 
-// noNames lets Chromium look up nothing. Its rules also apply to IP addresses, so what ends in a digit is left out.
-const noNames = "MAP * ~NOTFOUND, EXCLUDE *0, EXCLUDE *1, EXCLUDE *2, EXCLUDE *3, EXCLUDE *4, EXCLUDE *5, EXCLUDE *6, EXCLUDE *7, EXCLUDE *8, EXCLUDE *9"
+// noNames lets Chromium look up nothing but its neighbours. Its rules also apply to IP addresses, so what ends in a digit is left out.
+const noNames = "MAP * ~NOTFOUND, EXCLUDE *.local, EXCLUDE *0, EXCLUDE *1, EXCLUDE *2, EXCLUDE *3, EXCLUDE *4, EXCLUDE *5, EXCLUDE *6, EXCLUDE *7, EXCLUDE *8, EXCLUDE *9"
 
 // ownPages are the features by which Chromium prepares pages of its own, which nobody sees here. They more than double the work of its start.
 const ownPages = "WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,PreloadTopChromeWebUI,InitialWebUI,SpareRendererForSitePerProcess"

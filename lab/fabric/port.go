@@ -18,7 +18,7 @@ type Line struct {
 	netmodel.Quality
 	netmodel.Access
 	Reach netmodel.Reach
-	// NoUDP is a firewall that lets only TCP through.
+	// NoUDP is a firewall that lets only TCP through the line. The LAN passes UDP all the same.
 	NoUDP bool
 	// Rival runs a bulk upload beside the host's own traffic, and RivalDownload a bulk download.
 	Rival, RivalDownload bool
@@ -113,7 +113,7 @@ func (p *port) delay() time.Duration { return netmodel.Delay(p.line.RTT, 0) }
 // upload takes one send through the router and then the uplink or the LAN, each
 // datagram by itself, and passes on the survivors in bundles.
 func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*bundle)) {
-	if p.line.NoUDP && !s.isTCP {
+	if p.line.NoUDP && !s.isTCP && !p.router.OnLAN(s.to) {
 		return
 	}
 	from, ok := p.router.Out(now, s.fromPort, s.to)
@@ -189,7 +189,7 @@ func (p *port) approach(b *bundle, pass func(*bundle)) {
 // partitions, the downlink and the router. It leaves in b what is to be delivered
 // and when, and returns false if that is nothing.
 func (p *port) download(b *bundle) bool {
-	if p.line.NoUDP && !b.isTCP || !b.onLAN && b.to.IP != p.router.Public || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
+	if !b.onLAN && (p.line.NoUDP && !b.isTCP || b.to.IP != p.router.Public) || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
 		return false
 	}
 	if !b.onLAN {

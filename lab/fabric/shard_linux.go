@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"umbra/lab/netmodel"
 )
 
 // readsPerTick bounds what one host can make its shard read in one tick.
@@ -106,9 +108,31 @@ func (s *shard) read(p *port, polled time.Duration, scratch []byte, route func(*
 		}
 		// The frame may have waited since the last poll, so that is charged.
 		s.load.Lateness.Add(now - polled)
-		if out, ok := parseFrame(scratch[:n]); ok && (Address(out.to.IP).inLab() || p.router.OnLAN(out.to)) {
+		switch out, ok := parseFrame(scratch[:n]); {
+		case !ok:
+		case out.to.IsMulticast():
+			s.multicast(now, p, out)
+		case Address(out.to.IP).inLab() || p.router.OnLAN(out.to):
 			p.upload(now, out, &s.sw.kindOf, route)
 		}
+	}
+}
+
+// multicast hands a datagram to every other host on the sender's line, if the LAN passes it.
+func (s *shard) multicast(now time.Duration, from *port, out send) {
+	l := from.line
+	if l.LAN != netmodel.OpenLAN || out.isTCP {
+		return
+	}
+	for _, p := range s.addresses[l.Address.Host()].onLine(l.Sharing) {
+		if p == nil || p == from || !l.Reach.Passes(p.line.Reach) {
+			continue
+		}
+		b := newBundle(len(out.payload))
+		b.buf, b.segment = append(b.buf, out.payload...), out.segment
+		b.from, b.to, b.sender, b.host = l.Own(uint32(l.Address), false), out.to, l.Host, p.line.Host
+		b.from.Port, b.last, b.onLAN, b.downloaded = out.fromPort, now+netmodel.LANDelay, true, true
+		s.wheel.add(b.last, b)
 	}
 }
 

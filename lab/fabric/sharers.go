@@ -29,9 +29,14 @@ func (s sharers) at(e netmodel.Endpoint) *port {
 	return s.member(s.sharing.MemberAt(e))
 }
 
+// onLine returns the hosts on a member's line, with nil for those that are not plugged in.
+func (s sharers) onLine(of netmodel.Sharing) []*port {
+	return s.ports[of.FirstOnLine():][:max(of.PerLine, 1)]
+}
+
 // firstOnLine returns the first host that is plugged in on a member's line, or nil.
 func (s sharers) firstOnLine(of netmodel.Sharing) *port {
-	for _, p := range s.ports[of.FirstOnLine():][:max(of.PerLine, 1)] {
+	for _, p := range s.onLine(of) {
 		if p != nil {
 			return p
 		}

@@ -18,6 +18,9 @@ type Endpoint struct {
 // unicast space, so peers treat the addresses as public.
 const ipv6Prefix = 0x2a0e
 
+// ipv6Middle fills an address between its prefix and its Suffix, so that it looks as random as a real computer's.
+const ipv6Middle = "\x9c\x4e\x71\xd3\x28\xb5"
+
 // nowhere is a reserved address that no host has.
 const nowhere = 1<<24 - 1
 
@@ -44,6 +47,7 @@ func (e Endpoint) AddrPort() netip.AddrPort {
 	}
 	be.PutUint16(b[:], ipv6Prefix)
 	be.PutUint32(b[2:], e.IP)
+	copy(b[8:], ipv6Middle)
 	be.PutUint16(b[14:], e.Suffix)
 	return netip.AddrPortFrom(netip.AddrFrom16(b), e.Port)
 }
@@ -64,6 +68,9 @@ const firstPrivate = 192<<24 | 168<<16 | 1<<8 | 2
 
 // IsPrivate reports whether the address is one on a home's own network.
 func (e Endpoint) IsPrivate() bool { return !e.IsIPv6() && e.IP>>8 == firstPrivate>>8 }
+
+// IsMulticast reports whether the address is one of the IPv4 groups that stay on a LAN.
+func (e Endpoint) IsMulticast() bool { return !e.IsIPv6() && e.IP>>8 == 224<<16 }
 
 // Family says which kinds of address a host has.
 type Family uint8
