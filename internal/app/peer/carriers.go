@@ -1,24 +1,35 @@
 package peer
 
 import (
+	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/lan"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/tcp"
 	"umbra/internal/net/webrtc"
 )
 
-// carriers is all that moves a program's datagrams: WebRTC for browsers, above TCP for those
+// carriers is all that moves a program's datagrams: paths across the LAN, above WebRTC for browsers, above TCP for those
 // whose UDP is blocked, above the socket. Each passes on what is not its own.
 type carriers struct {
-	*webrtc.Server
+	*lan.Port
+	browsers
 	tcp  *tcp.Port
 	port uint16
 }
 
+// browsers lies one level below the lan.Port, so that a carriers' methods of datagram.Port are that one's.
+type browsers struct{ *webrtc.Server }
+
+var _ conn.LAN = carriers{}
+
 func newCarriers(cfg Config, self identity.ID) carriers {
 	port := tcp.New(cfg.Socket, cfg.Socket.Addr(), cfg.Origin == nil)
 	port.TLS = cfg.Socket.AdoptTCP
-	return carriers{webrtc.New(webrtc.Config{Port: port, Self: self, Stream: cfg.Stream}), port, cfg.Socket.Addr().Port()}
+	server := webrtc.New(webrtc.Config{Port: port, Self: self, Stream: cfg.Stream})
+	indoors := lan.New(lan.Config{Port: server, Addr: cfg.Socket.Addr(), Browser: server.Browser, Join: lan.Join})
+	port.OnLAN = indoors.OnLAN
+	return carriers{indoors, browsers{server}, port, cfg.Socket.Addr().Port()}
 }
 
 // AvoidUDP implements transport.Detourer.

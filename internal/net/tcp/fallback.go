@@ -81,8 +81,8 @@ func (f *fallback) asksInVain() bool {
 }
 
 // heardUDP reports whether TCP was in use until now, and is no longer. Other peers' questions do not count, because they come whether or not anything gets out.
-func (f *fallback) heardUDP(batch []datagram.Datagram) (doubted bool) {
-	if !slices.ContainsFunc(batch, func(d datagram.Datagram) bool { return len(d.Data) > 0 && !wire.IsAsk(d.Data[0]) }) {
+func (f *fallback) heardUDP(batch []datagram.Datagram, onLAN func(datagram.Datagram) bool) (doubted bool) {
+	if !slices.ContainsFunc(batch, func(d datagram.Datagram) bool { return len(d.Data) > 0 && !wire.IsAsk(d.Data[0]) && !onLAN(d) }) {
 		return false
 	}
 	f.mu.Lock()

@@ -35,14 +35,14 @@ func TestWhenAViewerInMidShowTriesTCP(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := &peer{Port: New(nowhere{}, netip.AddrPort{}, true)}
-			p.fallback.heardUDP([]datagram.Datagram{{Data: welcome}})
+			p.fallback.heardUDP([]datagram.Datagram{{Data: welcome}}, fromOutside)
 			var passed time.Duration
 			for ; passed < never && !p.doubted; passed += step {
 				if passed < c.asksFor {
 					p.send(netip.AddrPort{}, udpTest)
 				}
 				if p.send(netip.AddrPort{}, report); passed < c.hearsFor {
-					p.fallback.heardUDP([]datagram.Datagram{{Data: c.hears}})
+					p.fallback.heardUDP([]datagram.Datagram{{Data: c.hears}}, fromOutside)
 				}
 				time.Sleep(step)
 			}
@@ -52,3 +52,5 @@ func TestWhenAViewerInMidShowTriesTCP(t *testing.T) {
 		})
 	}
 }
+
+func fromOutside(datagram.Datagram) (onLAN bool) { return false }

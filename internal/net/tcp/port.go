@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ var places = unit.Places{Total: maxConns, PerHost: maxHostConns, Reserved: maxCo
 type Port struct {
 	// TLS, if it is set before Serve, takes over each accepted connection that begins with a TLS handshake.
 	TLS func(net.Conn)
+	// OnLAN may be replaced before Serve. Datagrams to and from such a host always go over UDP, and say nothing about the line.
+	OnLAN func(netip.Addr) bool
 
 	traffic  atomic.Int64
 	udp      datagram.Port
@@ -63,6 +66,7 @@ type Port struct {
 // New wraps a UDP port that is bound to addr. If dials is set, the port turns to TCP when UDP brings no answers.
 func New(udp datagram.Port, addr netip.AddrPort, dials bool) *Port {
 	p := &Port{udp: udp, addr: addr, conns: map[netip.AddrPort]*conn{}, hosts: map[netip.Prefix]int{}}
+	p.OnLAN = func(netip.Addr) bool { return false }
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	if dials {
 		p.fallback = new(fallback)
@@ -86,16 +90,19 @@ func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 		p.running.Go(func() { p.accept(listener) })
 	}
 	err := p.udp.Serve(func(batch []datagram.Datagram) {
+		onLAN := func(d datagram.Datagram) bool { return p.OnLAN(d.Remote.Addr()) }
 		if p.fallback != nil && p.fallback.avoidsUDP() {
-			return
+			batch = slices.DeleteFunc(batch, func(d datagram.Datagram) bool { return !onLAN(d) })
 		}
-		if p.fallback != nil && p.fallback.heardUDP(batch) {
+		if p.fallback != nil && p.fallback.heardUDP(batch, onLAN) {
 			p.closeDialled()
 		}
 		for i := range batch {
 			batch[i].OverUDP = true
 		}
-		handle(batch)
+		if len(batch) > 0 {
+			handle(batch)
+		}
 	})
 	p.mu.Lock()
 	p.stop()
@@ -174,6 +181,9 @@ func (p *Port) at(path datagram.Path) *conn {
 // Queue implements datagram.Port.
 func (p *Port) Queue(path datagram.Path, size int) []byte {
 	p.finish()
+	if p.OnLAN(path.Remote.Addr()) && p.at(path) == nil {
+		return p.udp.Queue(path, size)
+	}
 	if !p.inTurn { // reading the clock for each datagram would cost a busy relay 2% of its time
 		p.inTurn, p.doubted = true, p.fallback != nil && p.fallback.doubtsUDP()
 	}

@@ -163,6 +163,16 @@ func (s *Server) TakeOverhead() int {
 	return int(s.overhead.Swap(0))
 }
 
+// Browser returns the path of the open connection that a browser has made with the given token in its ICE user name.
+func (s *Server) Browser(name string) (datagram.Path, bool) {
+	var t token
+	copy(t[:], name)
+	if l := s.links.named(t); l != nil && l.carries.Load() {
+		return l.path, true
+	}
+	return datagram.Path{}, false
+}
+
 // Connections returns how many browsers are connected or connecting.
 func (s *Server) Connections() int { return int(s.links.count.Load()) }
 

@@ -7,6 +7,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"umbra/internal/net/card"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
@@ -32,6 +33,10 @@ func New(links js.Value, receive func([]datagram.Datagram)) *Carrier {
 		"closed":    on(func(a []js.Value) { c.OnClosed(ID(a[0].Int()), a[1].String()) }),
 		"prepared": on(func(a []js.Value) {
 			c.OnPrepared(ID(a[0].Int()), wire.Session{Port: uint16(a[1].Int()), Description: []byte(a[2].String())})
+		}),
+		"card": on(func(a []js.Value) {
+			ipv6, _ := netip.ParseAddrPort(a[3].String()) // zero if there is none
+			c.OnCard(ID(a[0].Int()), card.Card{Name: card.NameOf(a[1].String()), Port: uint16(a[2].Int()), IPv6: ipv6, Description: a[4].String()})
 		}),
 		"probed":    on(func(a []js.Value) { c.OnProbed(a[0].Int()) }),
 		"abilities": on(func(a []js.Value) { c.OnAbilities(a[0].Bool(), a[1].Bool(), a[2].Bool()) }),
@@ -73,6 +78,18 @@ func (s *scripts) Answer(stun, peer netip.AddrPort, description []byte) ID {
 
 func (s *scripts) Meet(id ID, peer netip.AddrPort, description []byte) {
 	s.links.Call("post", map[string]any{"op": "meet", "id": int(id), "address": text(peer), "description": string(description)})
+}
+
+func (s *scripts) Prepare(stun netip.AddrPort, offer string) ID {
+	return s.start(map[string]any{"op": "prepare", "stun": texts(stun), "description": offer})
+}
+
+func (s *scripts) Approach(id ID, to Neighbour) {
+	addresses := make([]any, len(to.Addrs))
+	for i, addr := range to.Addrs {
+		addresses[i] = addr
+	}
+	s.links.Call("post", map[string]any{"op": "approach", "id": int(id), "addresses": addresses, "token": to.Token, "description": to.Description})
 }
 
 func (s *scripts) Probe(stun []netip.AddrPort) {

@@ -19,6 +19,7 @@ import (
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/card"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
@@ -26,8 +27,10 @@ import (
 )
 
 const (
-	// maxLinks is far above the parent, standby, children and clients of a browser.
-	maxLinks = 64
+	// maxLinks is far above the parent, standby, children, clients and neighbours of a browser.
+	maxLinks = 96
+	// maxIndoors keeps neighbours from taking the links that the browser needs outside.
+	maxIndoors = maxLinks / 2
 	// maxHeld is how many datagrams wait for a link to open.
 	maxHeld = 6
 	// openTimeout is longer than any dial of the tree's, and idleTimeout than the silence that closes a lane.
@@ -51,6 +54,10 @@ type Browser interface {
 	Meet(id ID, peer netip.AddrPort, description []byte)
 	// Answer prepares a connection to a browser that has made an offer.
 	Answer(stun, peer netip.AddrPort, description []byte) ID
+	// Prepare makes a connection for a neighbour on the LAN, and reports OnCard. It answers a browser's offer, unless that is empty.
+	Prepare(stun netip.AddrPort, offer string) ID
+	// Approach completes such a connection.
+	Approach(id ID, to Neighbour)
 	// Probe asks several STUN servers from one port, and reports OnProbed.
 	Probe(stun []netip.AddrPort)
 	Close(id ID)
@@ -69,7 +76,14 @@ type Program struct {
 	Target identity.ID
 }
 
-// Carrier is a transport.Outbox and a conn.Connector. It is not safe for concurrent use.
+// Neighbour says how to reach a screen on the LAN.
+type Neighbour struct {
+	Addrs []string // as HOST:PORT
+	// A program has a Token, and a browser a Description.
+	Token, Description string
+}
+
+// Carrier is a transport.Outbox, a conn.Connector and a conn.LAN. It is not safe for concurrent use.
 type Carrier struct {
 	browser Browser
 	receive func([]datagram.Datagram)
@@ -77,6 +91,7 @@ type Carrier struct {
 	links   []*link
 	network
 	prober
+	neighbours card.Gate
 
 	arrived []datagram.Datagram // reused by OnDatagrams
 
@@ -102,9 +117,22 @@ type link struct {
 
 	meeting
 	race
+	indoors *indoors // nil unless the link crosses only the LAN
 }
 
 func (l *link) open() bool { return !l.opened.IsZero() }
+
+func (l *link) stale(now time.Time) bool {
+	return !l.unanswered.IsZero() && now.Sub(l.unanswered) >= staleAfter
+}
+
+// failed reports whether the link has had its time to open, and has not.
+func (l *link) failed(now time.Time) bool {
+	if l.indoors != nil {
+		return l.indoors.Failed(now)
+	}
+	return !l.open() && now.Sub(l.began) > openTimeout
+}
 
 // Over returns a carrier that uses the given browser and clock, and passes what arrives to receive.
 func Over(browser Browser, clock func() time.Time, receive func([]datagram.Datagram)) *Carrier {
@@ -116,6 +144,15 @@ func (c *Carrier) find(match func(*link) bool) *link {
 		return c.links[i]
 	}
 	return nil
+}
+
+func (c *Carrier) count(match func(*link) bool) (n int) {
+	for _, l := range c.links {
+		if match(l) {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *Carrier) at(addr netip.AddrPort) *link {
@@ -130,7 +167,7 @@ func (c *Carrier) named(id ID) *link {
 // adds one and has start give it a connection. It returns nil if there is no room.
 func (c *Carrier) fresh(addr netip.AddrPort, start func(*link)) *link {
 	now, l := c.clock(), c.at(addr)
-	if l != nil && (l.unanswered.IsZero() || now.Sub(l.unanswered) < staleAfter) {
+	if l != nil && !l.stale(now) {
 		return l
 	}
 	if l != nil {
@@ -146,7 +183,7 @@ func (c *Carrier) fresh(addr netip.AddrPort, start func(*link)) *link {
 }
 
 func (c *Carrier) close(l *link) {
-	c.doubted = c.doubted || !l.open() && !l.toOpen
+	c.doubted = c.doubted || !l.open() && !l.toOpen && l.indoors == nil
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
 	for _, id := range [...]ID{l.id, l.rival} {
 		if id != 0 {
@@ -177,7 +214,7 @@ func (c *Carrier) finish() {
 	data, l := frame[frameHeader:], c.at(c.to)
 	if len(data) > wire.MaxDatagram {
 		l = nil // it is lost, as on any path that is too narrow for it
-	} else if !wire.IsSealed(data[0]) && (l == nil || !l.toBrowser) { // a lane cannot go on over a new connection, which has a new port
+	} else if !wire.IsSealed(data[0]) && !wire.IsIndoors(c.to) && (l == nil || !l.toBrowser) { // a lane cannot go on over a new connection, which has a new port
 		l = c.fresh(c.to, c.dialOpen)
 	}
 	if l != nil && l.open() {
@@ -220,7 +257,7 @@ func (c *Carrier) Flush() {
 			if l.used, l.sent = false, now; l.unanswered.IsZero() {
 				l.unanswered = now
 			}
-		case !l.open() && now.Sub(l.began) > openTimeout, now.Sub(l.sent) > idleTimeout:
+		case l.failed(now), now.Sub(l.sent) > idleTimeout:
 			c.close(l)
 		}
 	}
@@ -236,8 +273,13 @@ func (c *Carrier) OnOpen(id ID) {
 	if l == nil {
 		return
 	}
-	c.use(l, id)
-	if l.opened = c.clock(); l.toBrowser {
+	l.opened = c.clock()
+	if l.indoors != nil {
+		l.indoors.Heard = l.opened
+	} else {
+		c.use(l, id)
+	}
+	if l.toBrowser {
 		c.send(l.addr, primer)
 	}
 	for _, data := range l.held {
@@ -259,6 +301,7 @@ func (c *Carrier) OnClosed(id ID, failure string) {
 
 // OnDatagrams takes those that have arrived, in the form that Browser.Send takes. It may change them.
 func (c *Carrier) OnDatagrams(batch []byte) {
+	now := c.clock()
 	c.arrived = c.arrived[:0]
 	for len(batch) > 0 {
 		id, end := ID(binary.BigEndian.Uint32(batch)), frameHeader+int(binary.BigEndian.Uint16(batch[4:]))
@@ -267,7 +310,7 @@ func (c *Carrier) OnDatagrams(batch []byte) {
 			continue
 		}
 		l.unanswered = time.Time{}
-		c.heard(l)
+		c.heard(now, l)
 		if !bytes.Equal(data, ping) && !bytes.Equal(data, primer) {
 			c.arrived = append(c.arrived, datagram.Datagram{Path: datagram.Path{Remote: l.addr}, Data: data})
 		}

@@ -90,6 +90,8 @@ func (d diary) Dial(to Program, _ netip.AddrPort) ID {
 func (d diary) Offer([]netip.AddrPort) ID                  { return d.start("offer") }
 func (d diary) Answer(_, peer netip.AddrPort, _ []byte) ID { return d.start("answer %v", peer) }
 func (d diary) Meet(id ID, peer netip.AddrPort, _ []byte)  { d.note("%d: meet %v", id, peer) }
+func (d diary) Prepare(_ netip.AddrPort, offer string) ID  { return d.start("prepare for %q", offer) }
+func (d diary) Approach(id ID, to Neighbour)               { d.note("%d: approach %v", id, to.Addrs) }
 func (d diary) Probe(stun []netip.AddrPort)                { d.note("probe %v", stun) }
 func (d diary) Close(id ID)                                { d.note("%d: close", id) }
 func (d diary) StopRTP()                                   { d.note("stop RTP") }

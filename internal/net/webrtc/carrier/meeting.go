@@ -23,6 +23,9 @@ type meeting struct {
 // Connect implements conn.Connector.
 func (c *Carrier) Connect(peer *wire.Contact, nonce uint32) {
 	c.finish()
+	if wire.IsIndoors(peer.Addr) {
+		return
+	}
 	if !peer.Features.Has(wire.Browser) {
 		if peer.Reach != wire.Open && peer.Via.IsValid() {
 			c.Mention(peer.Via)
@@ -62,14 +65,9 @@ func (c *Carrier) Signalled(peer netip.AddrPort, s *wire.Session) {
 // Knocked implements conn.Connector.
 func (c *Carrier) Knocked(introducer netip.AddrPort, m *wire.Knock) {
 	c.finish()
-	addr, opening := m.Addr, 0
+	addr, opening := m.Addr, c.count(func(l *link) bool { return !l.open() && l.indoors == nil })
 	if m.Session != nil {
 		addr = m.Session.At(m.Addr)
-	}
-	for _, l := range c.links {
-		if !l.open() {
-			opening++
-		}
 	}
 	if m.Session != nil && !c.CanRelay() || addr.Port() == 0 || opening >= maxOpening && c.at(addr) == nil {
 		return

@@ -39,6 +39,9 @@ type network struct {
 	udpAt              time.Time
 	detour             mtu.Detour
 
+	// inIPv6 is the open program that was last reached over IPv6. It tells a connection indoors its address in that family.
+	inIPv6 netip.AddrPort
+
 	failure string
 }
 
@@ -93,6 +96,9 @@ func (c *Carrier) use(l *link, id ID) {
 		return
 	}
 	c.overTCP, c.udpAt = false, c.clock()
+	if l.toOpen && l.addr.Addr().Is6() {
+		c.inIPv6 = l.addr
+	}
 	if l.rival != 0 {
 		c.browser.Close(l.rival)
 	}
@@ -118,8 +124,13 @@ func (l *link) lost(id ID) bool {
 
 func (l *link) servesSTUN() bool { return l.toOpen && l.open() && l.id != l.tcp }
 
-func (c *Carrier) heard(l *link) {
-	c.rtpWorks, c.udpHeard, c.tcpHeard = true, c.udpHeard || l.id != l.tcp, c.tcpHeard || l.id == l.tcp
+func (c *Carrier) heard(now time.Time, l *link) {
+	c.rtpWorks = true
+	if l.indoors != nil { // the LAN says nothing about the line
+		l.indoors.Heard = now
+		return
+	}
+	c.udpHeard, c.tcpHeard = c.udpHeard || l.id != l.tcp, c.tcpHeard || l.id == l.tcp
 }
 
 // watchNetwork tries TCP, tests RTP and probes the NAT, as each is due.

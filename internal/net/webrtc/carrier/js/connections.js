@@ -8,6 +8,8 @@ import {candidate, describe, pack, programEnd, sectionsOf, unpack} from './sdp.j
 const maxBuffered = 64 << 10;
 // How long the answers of STUN servers are waited for.
 const probeMs = 2000;
+// How long a connection to a neighbour waits for its IPv6 address, once it has its name.
+const ipv6Ms = 500;
 
 // Chromium allows a page 500 connections, and counts closed ones until it collects them. A large
 // buffer, which takes no memory while it is untouched, makes it collect.
@@ -21,6 +23,12 @@ function newConnection(stun) {
   return new RTCPeerConnection({bundlePolicy: 'max-bundle', iceServers: stun.map(address => ({urls: `stun:${address}`}))});
 }
 
+/** @param {RTCIceCandidate | null} own */
+function fieldsOf(own) {
+  const [, , protocol, , host, port, , type] = own?.candidate.split(' ') ?? [];
+  return {udp: protocol?.toLowerCase() === 'udp', host, port: Number(port), type};
+}
+
 /**
  * Calls found with each port at which a STUN server has seen the connection. If none
  * is reported, the computer has no NAT, and it is called with the connection's own port.
@@ -31,12 +39,31 @@ function watchPorts(pc, found) {
   let own = 0;
   let seen = false;
   pc.onicecandidate = ({candidate}) => {
-    const [, , protocol, , host, port, , type] = candidate?.candidate.split(' ') ?? [];
-    if (protocol?.toLowerCase() === 'udp' && type === 'host' && !host.endsWith('.local')) own ||= Number(port);
+    const {udp, host, port, type} = fieldsOf(candidate);
+    if (udp && type === 'host' && !host.endsWith('.local')) own ||= port;
     if (type === 'srflx') seen = true;
-    if (type === 'srflx' && protocol.toLowerCase() === 'udp') found(Number(port));
+    if (type === 'srflx' && udp) found(port);
     else if (!candidate && !seen && own) found(own);
   };
+}
+
+/**
+ * Finds where a neighbour can reach the connection: at the random name that the browser announces on the LAN, and at its public IPv6 address.
+ * @param {RTCPeerConnection} pc
+ * @param {boolean} expectsIPv6 whether it has a STUN server in that family
+ * @returns {Promise<{name: string, port: number, ipv6: string}>}
+ */
+function whereIndoors(pc, expectsIPv6) {
+  const found = {name: '', port: 0, ipv6: ''};
+  return new Promise(done => pc.addEventListener('icecandidate', ({candidate}) => {
+    const {udp, host, port, type} = fieldsOf(candidate);
+    if (udp && type === 'host' && !found.port) {
+      Object.assign(found, {name: host, port});
+      setTimeout(done, ipv6Ms, found);
+    }
+    if (udp && /^[23]\w{3}:/.test(host)) found.ipv6 ||= `[${host}]:${port}`;
+    if (!candidate || found.port && (found.ipv6 || !expectsIPv6)) done(found);
+  }));
 }
 
 /**
@@ -46,7 +73,7 @@ function watchPorts(pc, found) {
  * @param {string[]} candidates
  */
 async function reachProgram(pc, end, candidates) {
-  await pc.setLocalDescription();
+  if (!pc.localDescription) await pc.setLocalDescription();
   await pc.setRemoteDescription({type: 'answer', sdp: describe(end, sectionsOf(ownSDP(pc)), {candidates, setup: 'active', lite: true})});
 }
 
@@ -124,12 +151,16 @@ class Connection {
     if (!this.#tracks.length) this.#addChannel();
   }
 
+  /** What the connection asks of a program. */
+  #mode() {
+    return this.#tracks.length ? 'r' : this.shared.receivesRTP ? 'm' : 'c';
+  }
+
   /** @param {Extract<Carrier.Request, {op: 'dial'}>} request */
   dial({address, tcp, via, target}) {
     this.#addOwn();
-    const mode = this.#tracks.length ? 'r' : this.shared.receivesRTP ? 'm' : 'c';
     // An introducer is a second candidate. It never answers, but tells the program where the check came from.
-    return reachProgram(this.pc, programEnd(mode, target), [candidate(address, {tcp}), ...(via ? [candidate(via, {rank: 1})] : [])]);
+    return reachProgram(this.pc, programEnd(this.#mode(), target), [candidate(address, {tcp}), ...(via ? [candidate(via, {rank: 1})] : [])]);
   }
 
   offer() {
@@ -137,34 +168,64 @@ class Connection {
     return this.pc.setLocalDescription();
   }
 
-  /** @param {{address: string, description: string}} answer */
-  async meet({address, description}) {
+  /**
+   * Takes another browser's answer.
+   * @param {string} description
+   * @param {string[]} candidates
+   */
+  async meet(description, candidates) {
     const end = unpack(description);
     if (!end) return this.shared.close(this.id, '');
-    if (end.sources.length > this.pc.getTransceivers().length) {
+    const needsChannel = !end.sources.length && !this.channel;
+    if (end.sources.length > this.pc.getTransceivers().length || needsChannel) {
       this.#addReceivers(end.sources.length);
+      if (needsChannel) this.#addChannel();
       await this.pc.setLocalDescription(); // it keeps the port, the password and the sources that the other end was told
     }
-    await this.pc.setRemoteDescription({type: 'answer', sdp: describe(end, sectionsOf(ownSDP(this.pc)), {candidates: [candidate(address)], setup: 'passive'})});
+    await this.pc.setRemoteDescription({type: 'answer', sdp: describe(end, sectionsOf(ownSDP(this.pc)), {candidates, setup: 'passive'})});
   }
 
-  /** @param {{address: string, description: string}} offer */
-  async answer({address, description}) {
+  /** @param {string} description of another browser's offer */
+  async #takeOffer(description) {
     const end = unpack(description);
     if (!end) return this.shared.close(this.id, '');
     this.#addTracks();
     this.pc.ontrack = ({receiver}) => this.#transform(receiver, false);
     const sections = Array.from({length: Math.max(this.#tracks.length, end.sources.length)}, (_, i) => ({audio: true, mid: `${i}`, sends: i < this.#tracks.length}));
-    if (!end.sources.length) {
+    if (!end.sources.length || !this.#tracks.length) {
       this.#addChannel();
       sections.push({audio: false, mid: `${sections.length}`, sends: false});
     }
     await this.pc.setRemoteDescription({type: 'offer', sdp: describe(end, sections, {candidates: [], setup: 'active'})});
     await this.pc.setLocalDescription();
+  }
+
+  /** @param {string[]} candidates */
+  async #try(candidates) {
+    for (const line of candidates) await this.pc.addIceCandidate({candidate: line.slice('a='.length), sdpMLineIndex: 0});
+  }
+
+  /** @param {{address: string, description: string}} offer */
+  async answer({address, description}) {
+    await this.#takeOffer(description);
     // Chromium stops asking for its port once a check has succeeded, as one does at once with a near peer that has no NAT.
     // That peer would then never get the answer, so the checks wait for the port.
     await this.prepared;
-    await this.pc.addIceCandidate({candidate: candidate(address).slice('a='.length), sdpMLineIndex: 0});
+    await this.#try([candidate(address)]);
+  }
+
+  /** @param {Extract<Carrier.Request, {op: 'prepare'}>} request */
+  async prepare({description, stun}) {
+    const where = whereIndoors(this.pc, stun.length > 0);
+    await (description ? this.#takeOffer(description) : this.offer());
+    this.shared.post({op: 'card', id: this.id, ...await where, description: pack(ownSDP(this.pc))});
+  }
+
+  /** @param {Extract<Carrier.Request, {op: 'approach'}>} request */
+  approach({addresses, token, description}) {
+    const candidates = addresses.map((address, rank) => candidate(address, {rank}));
+    if (token) return reachProgram(this.pc, programEnd(this.#mode(), '', token), candidates);
+    return this.pc.remoteDescription ? this.#try(candidates) : this.meet(description, candidates);
   }
 
   close() {
@@ -243,7 +304,9 @@ class Shared {
       case 'dial': return this.#add(request).dial(request);
       case 'offer': return this.#add(request).offer();
       case 'answer': return this.#add(request).answer(request);
-      case 'meet': return this.#connections.get(request.id)?.meet(request);
+      case 'meet': return this.#connections.get(request.id)?.meet(request.description, [candidate(request.address)]);
+      case 'prepare': return this.#add(request).prepare(request);
+      case 'approach': return this.#connections.get(request.id)?.approach(request);
       case 'close': return this.close(request.id, '');
       case 'probe': return this.#probe(request.stun);
       case 'stopRTP':

@@ -147,6 +147,7 @@ class Links {
       case 'datagram': return this.#deliver(event.id, event.data);
       case 'silence': return link?.sender.makeFramesWith(event.silence);
       case 'prepared': return this.#listener?.prepared(event.id, event.port, event.description);
+      case 'card': return this.#listener?.card(event.id, event.name, event.port, event.ipv6, event.description);
       case 'probed': return this.#listener?.probed(event.ports);
       case 'closed':
         this.#handOver();

@@ -21,14 +21,18 @@ const programPassword = 'umbra+has+no+ice+secret';
 // A program answers an unproven address with no more bytes than it got, so a check must outweigh its answer and the ClientHello.
 const ufragLength = 200;
 
+function randomToken() {
+  return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12)))).slice(0, 15);
+}
+
 /**
  * Describes a program. What the browser wants of it goes in its ICE user name.
  * @param {'r' | 'm' | 'c' | 's' | 'p'} mode see package webrtc
  * @param {string} target in hex, the ID of a program that needs an introduction
+ * @param {string} token names the connection. A program on the LAN has chosen it.
  * @returns {End}
  */
-export function programEnd(mode, target) {
-  const token = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12)))).slice(0, 15);
+export function programEnd(mode, target, token = randomToken()) {
   const ufrag = (mode + token + target).padEnd(ufragLength, '0');
   return {ufrag, password: programPassword, fingerprint: programFingerprint, sources: mode === 'r' || mode === 'm' ? [1] : []};
 }
