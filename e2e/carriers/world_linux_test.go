@@ -147,13 +147,15 @@ type line struct {
 	loss         float64 // a pair of hosts loses the mean of their two
 	families     netmodel.Family
 	sharing      netmodel.Sharing // its members are added one after the other
+	lan          netmodel.LAN
+	noHairpin    bool
 }
 
 func (w *world) addHost(l line) *fabric.Host {
 	id := len(w.hosts)
 	h, err := w.net.AddHost(fabric.Line{
 		Host: id, Address: fabric.AddressOf(id-int(l.sharing.Member), 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
-		Access:  netmodel.Access{NAT: l.nat, Family: l.families, Sharing: l.sharing},
+		Access:  netmodel.Access{NAT: l.nat, Family: l.families, Sharing: l.sharing, LAN: l.lan, NoHairpin: l.noHairpin},
 		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper, MTU: l.mtu},
 	})
 	must(w.t, err)
