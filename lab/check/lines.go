@@ -10,7 +10,7 @@ import (
 // buildingScreens is how many hosts on one line make it a building's.
 const buildingScreens = 10
 
-// SawDownload takes in bytes of stream, with their headers, that one host got from another.
+// SawDownload takes in bytes of stream, without their datagrams' headers, that one host got from another.
 // It may run concurrently for different lines.
 func (c *Checker) SawDownload(from, to HostID, at time.Duration, bytes int64) {
 	line := &c.hosts[c.hosts[to].line]

@@ -76,8 +76,11 @@ func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: uni
 // Is says which node is watched. An origin that stands by may hand out its permits before it has sent a summary.
 func (w *Watch) Is(self identity.ID) { w.self = self }
 
-// Received takes a packet that the node is about to get.
+// Received takes a packet that the node is about to get. What passes inside a building concerns no slot.
 func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
+	if wire.IsIndoors(p.Addr) {
+		return
+	}
 	switch m := p.Msg.(type) {
 	case *wire.Attach:
 		w.asked = m
@@ -93,6 +96,9 @@ func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
 
 // Sent takes a packet that the node has sent.
 func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
+	if wire.IsIndoors(p.Addr) {
+		return
+	}
 	switch m := p.Msg.(type) {
 	case *wire.Report:
 		if m.Summary != nil {

@@ -48,7 +48,7 @@ func (h *host) loses(t *trip, size int) bool {
 // the queue and the loss one by one, and each unbroken run of them travels on as a
 // train. With jitter each travels by itself, so that they can overtake each other.
 func (h *host) transmit(from *process, p *wire.Packet) {
-	t, ok := h.depart(p.Addr)
+	t, ok := h.depart(from.lan.destination(p.Addr))
 	if !ok {
 		return
 	}
@@ -76,7 +76,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if passed < count {
 		size, lastAt = passed*fullSize, train.At(passed-1)
 	}
-	if !t.onLAN {
+	if !t.onLAN || wire.IsIndoors(p.Addr) { // the overhead is reckoned over all that is played
 		h.account(p, passed, size+passed*extra, lastAt)
 		h.shard.worker.bytes.add(p, passed, size+passed*extra, extra)
 	}
@@ -99,6 +99,9 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 				e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
 			}
 			h.address(&t, e)
+			if wire.IsIndoors(p.Addr) {
+				e.packet.Addr = wire.IndoorAddr(from.identity)
+			}
 		}
 		left := lastAt
 		if end < passed {
@@ -221,7 +224,7 @@ func (h *host) land(m *mailbox, l letter) {
 		return
 	}
 	if sharesLine := h.line != &h.ownLine || len(h.household) > 1; sharesLine && e.quic == nil && e.packet.Msg == nil {
-		h.sim.checker.SawDownload(l.from, h.id, h.now, int64(l.size(0, passed)+passed*e.to.ExtraBytes()))
+		h.sim.checker.SawDownload(l.from, h.id, h.now, int64(len(e.packet.Data.Cut(int(l.first), passed).Bytes)))
 	}
 	l.landed, l.datagrams, l.at = true, uint8(passed), h.line.ReleaseDown(l.at)
 	m.putBack(l)

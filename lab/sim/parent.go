@@ -5,7 +5,6 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
-	"umbra/lab/netmodel"
 )
 
 // streamSecond counts where a viewer's stream comes from, as the lab's switch does.
@@ -36,15 +35,15 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 		second.all, second.fromParent, second.fromOthers = 0, 0, nil
 	}
 	second.all += int32(size)
-	sender, known := p.host.farEndAt(netmodel.EndpointOf(packet.Addr))
+	sender, known := p.host.hostAt(packet.Addr)
 	switch {
 	case !known:
-	case sender.id == second.parentHost:
+	case sender == second.parentHost:
 		second.fromParent += int32(size)
 	case second.fromOthers == nil:
-		second.fromOthers = map[check.HostID]int32{sender.id: int32(size)}
+		second.fromOthers = map[check.HostID]int32{sender: int32(size)}
 	default:
-		second.fromOthers[sender.id] += int32(size)
+		second.fromOthers[sender] += int32(size)
 	}
 }
 

@@ -36,6 +36,7 @@ type process struct {
 	id          check.ProcID
 	seat        int32
 
+	lan    lan
 	stream streamSecond
 	watch  invariant.Watch
 
@@ -129,9 +130,17 @@ func (p *process) read(packet *wire.Packet, size int) {
 	p.host.active = p
 	if f, ok := packet.Msg.(*flight); ok {
 		p.onFlight(packet.Addr, f)
-	} else if p.carrier == nil || p.carrier.admits(packet, size) {
+	} else if p.admits(packet, size) {
 		p.deliver(packet, size)
 	}
+}
+
+// admits reports whether the carrier that a packet has come by gives it to the node now.
+func (p *process) admits(packet *wire.Packet, size int) bool {
+	if wire.IsIndoors(packet.Addr) {
+		return p.lan.admits(packet)
+	}
+	return p.carrier == nil || p.carrier.admits(packet, size)
 }
 
 // deliver gives the node a packet.
@@ -277,9 +286,12 @@ func (p *process) Send(packet *wire.Packet) {
 	if p.traced {
 		p.tracePacket("->", packet)
 	}
-	if p.carrier != nil {
+	switch {
+	case wire.IsIndoors(packet.Addr):
+		p.lan.send(packet)
+	case p.carrier != nil:
 		p.carrier.send(packet)
-	} else {
+	default:
 		p.host.transmit(p, packet)
 	}
 }

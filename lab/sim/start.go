@@ -110,6 +110,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
 		}
 		p.fitCarrier(spec.Kind, &config)
+		p.fitLAN(&config)
 		p.viewer = pictures.NewViewer(p.now(), pictures.ViewerConfig{ViewerConfig: config, Small: smallPlayer{p}, SmallVerifier: s.smallMemo}, front{p})
 		p.node = p.viewer
 	}

@@ -9,7 +9,6 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
-	"umbra/lab/netmodel"
 )
 
 func (p *process) trace(format string, args ...any) {
@@ -21,8 +20,8 @@ func (p *process) trace(format string, args ...any) {
 // tracePacket names the other end by the newest process on its host.
 func (p *process) tracePacket(direction string, packet *wire.Packet) {
 	other := packet.Addr.String()
-	if far, ok := p.host.farEndAt(netmodel.EndpointOf(packet.Addr)); ok {
-		other = fmt.Sprint("p", p.host.sim.hostSpecs[far.id].newest)
+	if far, ok := p.host.hostAt(packet.Addr); ok {
+		other = fmt.Sprint("p", p.host.sim.hostSpecs[far].newest)
 	}
 	if d := packet.Data; packet.Msg == nil {
 		p.trace("%s %s #%d Data %v [%d+%d of %d] head %v", direction, other, packet.Num, d.Pos, d.First, d.Count, d.Total, d.Head)
