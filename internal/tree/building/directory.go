@@ -1,0 +1,233 @@
+package building
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+const (
+	// maxListings bounds the screens that a directory knows at one address.
+	maxListings = 320
+	// generation is how many listings are made before those that have not been renewed since the last generation are dropped.
+	generation = 1 << 15
+	// directoryBurst is how much of its rate a directory may send at once, as when a whole school starts at the bell.
+	directoryBurst = 4 * time.Second
+	// leastDirectoryRate applies while the node's upload is unknown or low.
+	leastDirectoryRate = 100 * unit.Kbps
+)
+
+// Directory tells the screens at one public address of each other, and passes their cards on. Every node that strangers can reach has one.
+// It only hints: a carrier puts strangers at one address, and only a local path proves that two screens share a building.
+type Directory struct {
+	conns  *conn.Table
+	secret [32]byte
+	rand   *rand.Rand
+
+	newer, older map[netip.Prefix]*address
+	listed       int // in newer
+	budget       unit.Bucket
+}
+
+type address struct{ listings []listing }
+
+type listing struct {
+	wire.Door
+	addr, via netip.AddrPort
+	at        unit.Instant
+	calledAt  unit.Instant // when its introducer was last asked to call it back
+	proven    bool         // it has shown that it receives at the address
+}
+
+// NewDirectory returns a directory that sends by way of conns.
+func NewDirectory(conns *conn.Table, seed [32]byte) Directory {
+	return Directory{conns: conns, secret: derive(seed, "passes"), rand: randomFrom(seed, "directory")}
+}
+
+func derive(seed [32]byte, purpose string) [32]byte {
+	return sha256.Sum256(append(seed[:], purpose...))
+}
+
+func randomFrom(seed [32]byte, purpose string) *rand.Rand {
+	seed = derive(seed, purpose)
+	return rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
+}
+
+// Receive handles a message if it is for a directory, and reports whether it was.
+func (d *Directory) Receive(now unit.Instant, from netip.AddrPort, m *wire.Indoors) bool {
+	switch {
+	case wire.IsIndoors(from):
+		return false
+	case m.Visit != nil:
+		d.onVisit(now, from, m.Visit)
+	case m.Ring != nil && m.Ring.Pass == d.passFor(from):
+		d.onRing(now, from, m.Ring)
+	default:
+		return false
+	}
+	return true
+}
+
+func (d *Directory) passFor(addr netip.AddrPort) uint64 {
+	sum := derive(d.secret, string(wire.HostOf(addr.Addr()).Addr().AsSlice()))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit) {
+	if d.budget.Backlog(now) >= directoryBurst {
+		return
+	}
+	answer := &wire.Doors{Nonce: m.Nonce, Pass: d.passFor(from), Observed: from}
+	if wire.ScopeOf(from.Addr()) == wire.Public {
+		a := d.at(now, from)
+		answer.Doors, answer.Company = a.doorsFor(now, &m.Self, d.rand)
+		d.list(a, listing{Door: m.Self, addr: from, via: m.Via, at: now, proven: m.Pass == answer.Pass})
+	}
+	d.send(now, from, &wire.Indoors{Doors: answer})
+}
+
+// at returns the listings of an address, and keeps them for another generation.
+func (d *Directory) at(now unit.Instant, addr netip.AddrPort) *address {
+	if d.newer == nil || d.listed >= generation {
+		d.newer, d.older, d.listed = map[netip.Prefix]*address{}, d.newer, 0
+	}
+	host := wire.HostOf(addr.Addr())
+	a := d.newer[host]
+	if a == nil {
+		a = cmp.Or(d.older[host], new(address))
+		d.newer[host], d.listed = a, d.listed+1+len(a.listings)
+	}
+	a.listings = slices.DeleteFunc(a.listings, func(l listing) bool { return now.Sub(l.at) > l.life() })
+	return a
+}
+
+// life is short for a screen that nobody would call back: a phone, or one below a head.
+func (l *listing) life() time.Duration {
+	if l.Depth > 0 || l.Head.Merit&wire.FeedsIndoors == 0 {
+		return tuning.PresentFor
+	}
+	return 2 * tuning.LoneVisitEvery
+}
+
+func (a *address) find(id identity.ID) *listing {
+	if i := slices.IndexFunc(a.listings, func(l listing) bool { return l.ID == id }); i >= 0 {
+		return &a.listings[i]
+	}
+	return nil
+}
+
+// list adds or renews a listing. A visit whose source may be forged does not displace a screen that is surely there.
+func (d *Directory) list(a *address, fresh listing) {
+	mayReplace := func(l *listing) bool { return fresh.proven || !l.proven || fresh.at.Sub(l.at) > tuning.PresentFor }
+	old := a.find(fresh.ID)
+	if old == nil && len(a.listings) < maxListings {
+		a.listings, d.listed = append(a.listings, fresh), d.listed+1
+		return
+	}
+	if old == nil {
+		old = a.oldest(mayReplace)
+	}
+	if old != nil && mayReplace(old) {
+		*old = fresh
+	}
+}
+
+func (a *address) oldest(match func(*listing) bool) (oldest *listing) {
+	for i := range a.listings {
+		if l := &a.listings[i]; match(l) && (oldest == nil || l.at < oldest.at) {
+			oldest = l
+		}
+	}
+	return oldest
+}
+
+// doorsFor returns the best places that a visitor might move to, and whether it has any company that can feed others.
+// Each answer uses up a place, which spreads a crowd that comes at once.
+func (a *address) doorsFor(now unit.Instant, visitor *wire.Door, random *rand.Rand) (doors []wire.Door, company bool) {
+	var found []*listing
+	for i := range a.listings {
+		l := &a.listings[i]
+		if l.ID == visitor.ID || l.Head.Merit&wire.FeedsIndoors == 0 {
+			continue
+		}
+		company = company || l.Head.Tag != visitor.Head.Tag
+		if l.Absent = now.Sub(l.at) > tuning.PresentFor; attracts(&l.Door, visitor) && (l.Spare > 0 || l.Depth == 0) {
+			found = append(found, l)
+		}
+	}
+	random.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	slices.SortStableFunc(found, func(a, b *listing) int { return cmp.Or(a.remoteness()-b.remoteness(), compareDoors(&a.Door, &b.Door)) })
+	for _, l := range found {
+		// The address may have several buildings, so one tree does not fill the answer.
+		sameTree := len(doors) == wire.MaxDoors-1 && !slices.ContainsFunc(doors, func(d wire.Door) bool { return d.Head.Tag != l.Head.Tag })
+		if len(doors) < wire.MaxDoors && !sameTree {
+			doors = append(doors, l.Door)
+		}
+	}
+	if len(found) > 0 && found[0].Free > 0 && !found[0].Absent {
+		found[0].Free--
+	}
+	return doors, company
+}
+
+// remoteness puts first the screens that can give a place at once.
+func (l *listing) remoteness() int {
+	switch {
+	case l.Absent:
+		return 2
+	case l.Spare == 0:
+		return 1
+	}
+	return 0
+}
+
+// attracts reports whether a door is in a tree that the seeker wants a place in: its own, or a better one if it is a head.
+func attracts(door, seeker *wire.Door) bool {
+	if seeker.Depth > 0 {
+		return door.Head.Tag == seeker.Head.Tag
+	}
+	return outranks(door.Head, seeker.Head)
+}
+
+// onRing passes a card on within the sender's address. A screen that is absent is asked to come back, and gets the card when it is repeated.
+func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) {
+	a := d.at(now, from)
+	if sender := a.find(m.From); sender != nil {
+		sender.addr, sender.proven = from, true
+	}
+	l := a.find(m.To)
+	if l == nil {
+		return
+	}
+	d.send(now, l.addr, &wire.Indoors{Ring: m})
+	if now.Sub(l.at) <= tuning.PresentFor || now.Sub(l.calledAt) < tuning.RingEvery || !d.conns.MayContact(l.via) {
+		return
+	}
+	l.calledAt = now
+	call := &wire.Introduce{Target: l.ID, Nonce: callBack}
+	if d.conns.Introduces(l.via, call) {
+		d.conns.Receive(now, &wire.Packet{Addr: l.via, Msg: call})
+	} else {
+		d.send(now, l.via, call)
+	}
+}
+
+// callBack is the nonce of an introduction by which a directory asks for a visit. No lane has that name.
+const callBack = 1
+
+func (d *Directory) send(now unit.Instant, to netip.AddrPort, m wire.Message) {
+	rate := max(d.conns.Uplink.Capacity().Times(tuning.DirectoryShare), leastDirectoryRate)
+	if d.budget.Take(now, rate, wire.SizeOf(m), directoryBurst) {
+		d.conns.SendPlain(now, to, m)
+	}
+}

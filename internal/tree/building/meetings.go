@@ -1,0 +1,138 @@
+package building
+
+import (
+	"slices"
+
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+const (
+	// maxMeetings bounds those under way, most of which others have asked for.
+	maxMeetings = 32
+	// maxShunned bounds the neighbours that a screen remembers to leave alone.
+	maxShunned = 64
+)
+
+// meetings makes local paths: it carries cards between the screen's carrier and the directory.
+type meetings struct {
+	s       *Screen
+	open    []*meeting
+	shunned []shunned
+	backoff unit.Backoff
+	// failed counts the screens in a row that answered through the directory, and to which no path opened.
+	failed int
+}
+
+type meeting struct {
+	peer   identity.ID
+	by     directory
+	began  unit.Instant
+	sentAt unit.Instant // zero while this end's card is owed
+	// offer is the card of a peer that has called. It is nil if this end has.
+	offer    wire.Card
+	answered bool // the peer has answered this end's call
+}
+
+type shunned struct {
+	peer  identity.ID
+	until unit.Instant
+}
+
+func (ms *meetings) with(peer identity.ID, called bool) *meeting {
+	if i := slices.IndexFunc(ms.open, func(m *meeting) bool { return m.peer == peer && called == (m.offer != nil) }); i >= 0 {
+		return ms.open[i]
+	}
+	return nil
+}
+
+// hopeful counts this end's calls that are not yet overdue.
+func (ms *meetings) hopeful(now unit.Instant) (count int) {
+	for _, m := range ms.open {
+		if m.offer == nil && !ms.overdue(now, m) {
+			count++
+		}
+	}
+	return count
+}
+
+func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
+	return now.Sub(m.began) > ms.s.meetingTime()
+}
+
+// call starts to meet a screen that the directory has named.
+func (ms *meetings) call(now unit.Instant, peer identity.ID) {
+	if ms.with(peer, false) == nil && len(ms.open) < maxMeetings {
+		ms.open = append(ms.open, &meeting{peer: peer, by: ms.s.visits.current(), began: now})
+	}
+}
+
+func (ms *meetings) onRing(now unit.Instant, by directory, ring *wire.Ring) {
+	m := ms.with(ring.From, !ring.Answer)
+	switch {
+	case len(ring.Card) == 0:
+	case ring.Answer && m != nil:
+		m.answered = true
+		ms.s.lan.Meet(m.peer, ring.Card)
+	case ring.Answer:
+	case m != nil:
+		m.offer, m.sentAt = ring.Card, 0
+	case len(ms.open) < maxMeetings-wire.MaxDoors && ms.s.places > 0:
+		ms.open = append(ms.open, &meeting{peer: ring.From, by: by, began: now, offer: ring.Card})
+	}
+}
+
+func (ms *meetings) advance(now unit.Instant) unit.Instant {
+	ms.open = slices.DeleteFunc(ms.open, func(m *meeting) bool { return ms.step(now, m) })
+	if len(ms.open) == 0 {
+		return unit.Never
+	}
+	return now.Add(tuning.MeetPoll)
+}
+
+func (ms *meetings) step(now unit.Instant, m *meeting) (over bool) {
+	s, expired := ms.s, now.Sub(m.began) > tuning.MeetTime
+	switch {
+	case m.offer != nil:
+		return expired || ms.send(now, m, s.lan.Answer(m.peer, m.offer))
+	case s.heardFrom(m.peer):
+		ms.backoff, ms.failed = 0, 0
+		return true
+	case expired:
+		ms.giveUp(now, m)
+		return true
+	case s.lan.Reaches(m.peer):
+		s.greet(now, m.peer)
+	case !m.answered && now.Sub(m.sentAt) >= tuning.RingEvery:
+		ms.send(now, m, s.lan.Offer(m.peer))
+	}
+	return false
+}
+
+// send reports whether the card was ready.
+func (ms *meetings) send(now unit.Instant, m *meeting, card wire.Card) bool {
+	if card == nil {
+		return false
+	}
+	m.sentAt = now
+	ms.s.send(now, m.by.addr, &wire.Indoors{Ring: &wire.Ring{Pass: m.by.pass, From: ms.s.node.ID, To: m.peer, Answer: m.offer != nil, Card: card}})
+	return true
+}
+
+func (ms *meetings) giveUp(now unit.Instant, m *meeting) {
+	if m.answered {
+		ms.failed++
+	}
+	ms.shun(m.peer, now.Add(ms.backoff.Next(ms.s.rand, tuning.FirstShun, tuning.LastShun)))
+}
+
+func (ms *meetings) shun(peer identity.ID, until unit.Instant) {
+	ms.shunned = bounded.Push(slices.DeleteFunc(ms.shunned, func(s shunned) bool { return s.peer == peer }), shunned{peer, until}, maxShunned)
+}
+
+func (ms *meetings) shuns(now unit.Instant, peer identity.ID) bool {
+	return slices.ContainsFunc(ms.shunned, func(s shunned) bool { return s.peer == peer && now < s.until })
+}

@@ -1,0 +1,312 @@
+// Package building makes the screens behind one line share one copy of the stream.
+//
+// They form a tree of their own, which carries whichever picture its head gets. Only the head deals with the tree outside:
+//
+//	Directory  on an entry peer, tells the screens at one public address of each other
+//	Screen     one process's place in the indoor tree, for both pictures
+//	Feeder     sends one picture to the screen's children
+//
+// The slices, their signatures, the heartbeats and the counts are those of the tree outside. Like that tree,
+// the package has no I/O and no clock. journal/buildings.md has the design.
+package building
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+)
+
+// lookEvery is how often a screen that has neighbours, or is looking for some, looks at its feeds.
+const lookEvery = 50 * time.Millisecond
+
+// Reception is how one picture is reaching a screen.
+type Reception struct {
+	Wanted  bool        // the screen has the picture or is trying to get it
+	Parent  identity.ID // zero if none
+	Indoors bool        // the parent is
+	Flowing bool        // the screen could pass the picture on
+	Healthy bool        // the parent keeps up, or is catching up
+	Silent  bool        // nothing comes from the parent
+	Relays  bool        // the screen has children outside
+	// Introducer is an open peer that can reach the screen, or zero.
+	Introducer netip.AddrPort
+}
+
+// Receiver is the part of a node that gets one picture.
+type Receiver interface {
+	Reception(now unit.Instant) Reception
+}
+
+// Guide tells a Receiver where to get its picture.
+type Guide struct {
+	// Feeder is the neighbour to take it from, or zero if none has it.
+	Feeder identity.ID
+	// Pause says that the screen may find a place outside, but must not take it yet.
+	Pause bool
+	// StayIn says that it must not look outside at all.
+	StayIn bool
+	// Member says that the screen is below a head, which alone relays over the line.
+	Member bool
+	// Heir says that it should keep a standby outside.
+	Heir bool
+}
+
+// Config configures NewScreen.
+type Config struct {
+	// Node is the full picture's, which lasts as long as the process.
+	Node *local.Node
+	LAN  conn.LAN
+	Seed [32]byte
+	// Leaf says that the screen feeds nobody.
+	Leaf bool
+	// Server says that the node is there to relay outside, so it stays a head.
+	Server bool
+}
+
+// Screen is one process's part in its building. A nil Screen is in none.
+type Screen struct {
+	node                  *local.Node
+	lan                   conn.LAN
+	rand                  *rand.Rand
+	browser, leaf, server bool
+
+	feeds [2]feed // by picture
+	// These follow from the feeds.
+	merit      wire.Merit
+	places     int
+	introducer netip.AddrPort
+
+	visits     visits
+	meetings   meetings
+	neighbours []*neighbour
+	metAt      unit.Instant // when a neighbour was last heard
+	family     family
+	heir       bool
+	search     search
+	watch      watch
+
+	lookAt, wakeAt unit.Instant
+}
+
+type feed struct {
+	from Receiver // nil while the process is not in that tree
+	Reception
+	outsideAt unit.Instant // when the picture last came well from outside
+}
+
+// NewScreen returns a screen that looks for its neighbours as soon as it knows its public address.
+func NewScreen(now unit.Instant, cfg Config) *Screen {
+	s := &Screen{node: cfg.Node, lan: cfg.LAN, rand: randomFrom(cfg.Seed, "screen"), browser: cfg.LAN.Traits().Browser, leaf: cfg.Leaf, server: cfg.Server}
+	s.visits, s.meetings = visits{s: s}, meetings{s: s}
+	s.family = family{s: s, path: []identity.Tag{s.node.ID.Tag()}, size: 1}
+	s.search.began = now
+	return s
+}
+
+// Attach gives the screen the receiver of a picture.
+func (s *Screen) Attach(picture chunk.Picture, r Receiver) {
+	if s != nil {
+		s.feeds[picture] = feed{from: r}
+	}
+}
+
+// AddEntries takes the entry peers that the link names.
+func (s *Screen) AddEntries(addrs []netip.AddrPort) {
+	if s == nil {
+		return
+	}
+	v := &s.visits
+	if v.entries == nil {
+		v.entries = addrs
+	}
+	for _, addr := range addrs {
+		if !slices.Contains(v.entries, addr) {
+			v.entries = append(slices.Clip(v.entries), addr)
+		}
+	}
+	if v.hosts != [2]netip.Addr{} {
+		v.rank()
+	}
+}
+
+// Receive handles a message from the screen's directory or from a neighbour.
+func (s *Screen) Receive(now unit.Instant, from netip.AddrPort, m *wire.Indoors) {
+	if s == nil {
+		return
+	}
+	s.lookAt = now
+	switch by := s.visits.at(from); {
+	case m.Hello != nil:
+		s.onHello(now, from, m.Hello)
+	case m.Ring != nil && by >= 0 && m.Ring.To == s.node.ID && m.Ring.Pass != 0 && m.Ring.Pass == s.visits.ranked[by].pass:
+		s.visits.company = true
+		s.meetings.onRing(now, s.visits.ranked[by], m.Ring)
+	case m.Doors != nil:
+		s.onDoors(now, from, m.Doors)
+	}
+}
+
+func (s *Screen) onDoors(now unit.Instant, from netip.AddrPort, m *wire.Doors) {
+	current := s.visits.onDoors(now, from, m)
+	if !current {
+		return
+	}
+	s.search.doors = m.Doors
+	if s.search.heard == 0 {
+		s.search.heard = now
+	}
+}
+
+// Knocked takes an introduction, which may be the directory's call for a visit.
+func (s *Screen) Knocked(now unit.Instant, m *wire.Knock) {
+	if s != nil && m.Nonce == callBack && now.Sub(s.visits.sentAt) > tuning.ListEvery {
+		s.visits.called, s.lookAt = true, now
+	}
+}
+
+// Advance does what is due, and returns when to call it next.
+func (s *Screen) Advance(now unit.Instant) unit.Instant {
+	if s == nil {
+		return unit.Never
+	}
+	if now < s.lookAt && s.visits.hosts != [2]netip.Addr{} {
+		return s.wakeAt
+	}
+	s.look(now)
+	if !s.node.Rounds.Stalled(now) { // or it would blame its neighbours for its own pause
+		s.forget(now)
+		if s.family.parent != nil {
+			s.judgeParent(now)
+		}
+	}
+	s.family.update(now)
+	s.seek(now)
+	s.wakeAt = min(s.meetings.advance(now), s.visits.advance(now))
+	s.sendHellos(now)
+	s.lookAt = min(s.wakeAt, now.Add(tuning.QuickRound))
+	if len(s.neighbours) > 0 || s.seeking() && s.search.asked != 0 {
+		s.lookAt = min(s.lookAt, now.Add(lookEvery))
+		s.wakeAt = min(s.wakeAt, now.Add(2*lookEvery))
+	}
+	return s.wakeAt
+}
+
+// look reads the feeds, and what else the node knows.
+func (s *Screen) look(now unit.Instant) {
+	self := s.node.Conns.NAT.Self()
+	if self.Other != nil {
+		s.visits.learn(self.Other.Addr.Addr())
+	}
+	s.visits.learn(self.Addr.Addr())
+	if s.node.Twin == nil {
+		s.feeds[chunk.Small] = feed{}
+	}
+	had := s.merit.Picture()
+	s.merit, s.introducer = 0, netip.AddrPort{}
+	s.read(now, &s.feeds[chunk.Small], wire.GetsSmall)
+	s.read(now, &s.feeds[chunk.Full], wire.GetsFull)
+	if s.merit.Picture() < had {
+		s.visits.hurry()
+	}
+	s.places = s.usualPlaces()
+}
+
+func (s *Screen) read(now unit.Instant, f *feed, merit wire.Merit) {
+	if f.from == nil {
+		return
+	}
+	f.Reception = f.from.Reception(now)
+	if f.Indoors || !f.Wanted {
+		f.outsideAt = 0
+	} else if f.Flowing && f.Healthy {
+		f.outsideAt = now
+	}
+	if f.outsideAt != 0 && now.Sub(f.outsideAt) < tuning.MeritLasts {
+		s.merit = merit
+		if f.Relays || s.server {
+			s.merit |= wire.RelaysOutside
+		}
+	}
+	if f.Introducer.IsValid() {
+		s.introducer = f.Introducer
+	}
+}
+
+// usualPlaces is zero for a screen that would keep the building's full picture from those below it.
+func (s *Screen) usualPlaces() int {
+	parent, limit := s.family.parent, s.node.Uplink.Limit
+	switch {
+	case s.leaf || s.node.Quitting || limit != 0 && limit < max(s.node.Rate, unit.Mbps): // such a limit is how a user turns relaying off
+		return 0
+	case parent != nil && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted:
+		return 0
+	case s.browser:
+		return tuning.TabFeeds
+	}
+	return tuning.ProgramFeeds
+}
+
+// sound reports whether either picture arrives as it should.
+func (s *Screen) sound() bool {
+	return s.feeds[chunk.Full].Healthy || s.feeds[chunk.Small].Healthy
+}
+
+func (s *Screen) head() wire.Head {
+	if parent := s.family.parent; parent != nil {
+		return parent.said.Head
+	}
+	h := wire.Head{Tag: s.node.ID.Tag(), Merit: s.merit, Screens: uint16(s.family.size)}
+	if s.places > 0 {
+		h.Merit |= wire.FeedsIndoors
+	}
+	if s.search.began == 0 {
+		h.Merit |= wire.AsksOutside
+	}
+	return h
+}
+
+func (s *Screen) door() wire.Door {
+	children := len(s.family.children)
+	return wire.Door{
+		ID: s.node.ID, Head: s.head(), Depth: uint8(len(s.family.path) - 1),
+		Free: uint8(max(0, s.places-children)), Spare: uint8(max(0, s.places*tuning.FeedsInNeed-children)),
+	}
+}
+
+func (s *Screen) send(now unit.Instant, to netip.AddrPort, m *wire.Indoors) {
+	s.node.Conns.SendPlain(now, to, m)
+}
+
+// Guide says where the screen should get a picture now.
+func (s *Screen) Guide(picture chunk.Picture) Guide {
+	if s == nil {
+		return Guide{}
+	}
+	parent := s.family.parent
+	if parent == nil {
+		seeking := s.search.began != 0
+		return Guide{Pause: seeking, StayIn: seeking && s.metAt != 0, Member: seeking && s.metAt != 0}
+	}
+	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
+	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
+	stay := !s.watch.outing && !byItself
+	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir}
+	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
+		g.Feeder = parent.id
+	}
+	return g
+}
+
+// Feeds reports whether a peer is one of the screen's children.
+func (s *Screen) Feeds(peer identity.ID) bool {
+	return s != nil && slices.ContainsFunc(s.family.children, func(n *neighbour) bool { return n.id == peer })
+}

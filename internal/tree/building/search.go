@@ -1,0 +1,153 @@
+package building
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// callsAtOnce is how many screens a seeker calls together. After a mass failure, some of those that are listed have gone.
+const callsAtOnce = 2
+
+// search is a screen's look for a place indoors. A new screen and an orphan keep off the line while it lasts.
+type search struct {
+	began  unit.Instant // zero while there is none
+	asked  unit.Instant // when the screen could first ask the directory
+	heard  unit.Instant // when that first answered
+	doors  []wire.Door  // from its last answer, which is kept after the search
+	lost   identity.ID  // the parent whose loss began the search
+	nextAt unit.Instant // when a screen that has a place may look for a better one
+}
+
+func (s *Screen) seeking() bool { return s.search.began != 0 }
+
+// meetingTime returns how long a call usually takes to bring a hello.
+func (s *Screen) meetingTime() time.Duration {
+	trips := 2 * s.visits.took
+	if s.browser { // its last visit may have included a handshake
+		trips = max(s.visits.took, min(trips, tuning.ProgramSetup))
+	}
+	return tuning.UsualMeeting + trips
+}
+
+// orphaned starts the search of a screen that has lost its parent. An heir goes outside at once instead, and its siblings find it.
+func (s *Screen) orphaned(now unit.Instant, lost identity.ID) {
+	s.search = search{lost: lost}
+	if !s.heir {
+		s.search.began = now
+	}
+	s.heir, s.visits.called = false, true
+	s.visits.hurry()
+}
+
+// housed ends the search.
+func (s *Screen) housed(now unit.Instant) {
+	s.search = search{nextAt: now.Add(unit.Jitter(s.rand, tuning.ImproveEvery))}
+	s.watch.restart()
+}
+
+// suits reports whether the screen would move to a door's place.
+func (s *Screen) suits(d *wire.Door) bool {
+	f, place := &s.family, vacancyAt(d)
+	switch {
+	case s.server || s.node.Quitting || !attracts(d, new(s.door())) || !takes(place, f.best) || int(d.Depth)+f.height >= wire.MaxIndoorDepth:
+		return false
+	case f.parent == nil:
+		return true
+	}
+	return d.ID != f.parent.id && s.gainsBy(place)
+}
+
+// gainsBy reports whether a screen that has a parent should move to a place: to relieve that parent, or to keep the tree shallow.
+func (s *Screen) gainsBy(place wire.Vacancy) bool {
+	f := &s.family
+	depth := len(f.path) - 1
+	return place < onlySpare && (f.parent.said.Move || depth+f.height > tuning.ShallowIndoors && int(place)+1 < depth)
+}
+
+// seek calls the doors that the directory has named, asks the best neighbour for a place, and ends a search that has no hope left.
+func (s *Screen) seek(now unit.Instant) {
+	q, f := &s.search, &s.family
+	if f.parent != nil && q.began == 0 && now >= q.nextAt {
+		q.nextAt = now.Add(unit.Jitter(s.rand, tuning.ImproveEvery))
+		if s.gainsBy(f.parent.said.Best) {
+			*q = search{began: now}
+		}
+	}
+	if f.asked != nil && now.Sub(f.askedAt) > tuning.GrantTime {
+		f.asked.refusedAt, f.asked = now, nil
+	}
+	if f.parent != nil && q.began == 0 {
+		return
+	}
+	if f.asked == nil {
+		f.asked, f.askedAt = s.bestNeighbour(now), now
+	}
+	if f.asked == nil && now.Sub(s.visits.answeredAt) < tuning.MeetTime {
+		s.callDoors(now)
+	}
+	if q.began != 0 && f.asked == nil && s.hopeless(now) {
+		q.began, q.nextAt = 0, now.Add(unit.Jitter(s.rand, 4*tuning.ImproveEvery))
+	}
+}
+
+func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
+	for _, n := range s.neighbours {
+		fresh := n.said != nil && n.heardAt > n.refusedAt && now.Sub(n.refusedAt) > tuning.GrantTime
+		if !fresh || n.lease != nil || !s.suits(&n.said.Door) || slices.Contains(n.said.Path, s.node.ID.Tag()) || s.meetings.shuns(now, n.id) {
+			continue
+		}
+		if best == nil || compareDoors(&n.said.Door, &best.said.Door) < 0 {
+			best = n
+		}
+	}
+	return best
+}
+
+func (s *Screen) callDoors(now unit.Instant) {
+	for i := range s.search.doors {
+		d := &s.search.doors[i]
+		if s.meetings.hopeful(now) < callsAtOnce && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) {
+			s.meetings.call(now, d.ID)
+		}
+	}
+}
+
+func (s *Screen) mayBeThere(now unit.Instant, d *wire.Door) bool {
+	return !s.meetings.shuns(now, d.ID) && (d.ID != s.search.lost || s.search.began == 0)
+}
+
+// hopeless reports whether the screen should stop waiting for its neighbours. A stranger behind a carrier's address
+// must hardly notice the wait, so it is long only where there are signs of a building.
+func (s *Screen) hopeless(now unit.Instant) bool {
+	q, v := &s.search, &s.visits
+	if q.asked == 0 && len(v.ranked) > 0 {
+		q.asked = now
+	}
+	switch {
+	case s.server || !v.possible():
+		return true
+	case q.asked == 0:
+		return false
+	case q.heard == 0 && s.metAt != 0:
+		return now.Sub(q.asked) > tuning.SeekFor
+	case q.heard == 0:
+		return now.Sub(q.asked) > v.answerTime(now)*time.Duration(min(len(v.ranked), 2))
+	case now.Sub(q.heard) > tuning.SeekFor:
+		return true
+	}
+	early := now.Sub(q.heard) <= s.meetingTime()
+	return !slices.ContainsFunc(q.doors, func(d wire.Door) bool {
+		if n := s.neighbour(d.ID); n != nil && n.said != nil {
+			d = n.said.Door
+		}
+		call := s.meetings.with(d.ID, false)
+		dead := call != nil && !call.answered && s.meetings.overdue(now, call)
+		building := s.metAt != 0 || d.Head.Screens >= 2*tuning.ScreensPerDoor
+		return !d.Absent && !dead && attracts(&d, new(s.door())) && s.mayBeThere(now, &d) && (early || building)
+	})
+}

@@ -1,0 +1,84 @@
+package building
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tuning"
+)
+
+// watch holds a parent to what it says. Whatever a neighbour claims, it can cost a screen only time.
+type watch struct {
+	owedSince unit.Instant // the parent has had a picture since then that does not arrive; zero if not
+	lack      lack
+	// The screen may ask outside for what it lacks from outingAt on, for tuning.OutingLasts.
+	outingAt unit.Instant
+	outing   bool
+}
+
+// lack is what a screen has to wait for.
+type lack uint8
+
+const (
+	lacksNothing lack = iota
+	lacksFull
+	lacksAll
+	heirLacksAll
+)
+
+func (w *watch) restart() { *w = watch{} }
+
+// judgeParent leaves a parent that has gone, that does not deliver, or whose tree has less than this screen gets by itself.
+func (s *Screen) judgeParent(now unit.Instant) {
+	parent, w := s.family.parent, &s.watch
+	silent, owed := false, false
+	for picture := range s.feeds {
+		f := &s.feeds[picture]
+		silent = silent || f.Silent && f.Parent == parent.id
+		owed = owed || f.Wanted && !f.Healthy && parent.said.Flowing[picture] && parent.said.Sound
+		if f.Wanted && parent.said.Flowing[picture] {
+			break // the small picture does not matter beside the full one
+		}
+	}
+	if !owed {
+		w.owedSince = 0
+	} else if w.owedSince == 0 {
+		w.owedSince = now
+	}
+	switch {
+	case silent && now.Sub(parent.heardAt) > s.node.Tuning.Silence:
+		parent.refusedAt = now
+		s.family.leave(now)
+	case owed && now.Sub(w.owedSince) > tuning.CheatedAfter:
+		s.meetings.shun(parent.id, now.Add(tuning.AvoidFor))
+		s.family.leave(now)
+	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0:
+		s.heir = true
+		s.family.leave(now)
+	default:
+		s.judgeWait(now)
+	}
+}
+
+// judgeWait lets a screen try outside now and then while its tree brings it less than it wants, because the head may be at fault.
+func (s *Screen) judgeWait(now unit.Instant) {
+	w, full := &s.watch, &s.feeds[chunk.Full]
+	lacks, patience := lacksNothing, time.Duration(0)
+	screens := time.Duration(s.head().Screens)
+	switch {
+	case !s.sound() && s.heir:
+		lacks, patience = heirLacksAll, tuning.HeirPatience
+	case !s.sound():
+		lacks, patience = lacksAll, min(2*tuning.HeirPatience*max(screens, 2), tuning.DarkPatience)
+	case full.Wanted && !full.Flowing:
+		lacks, patience = lacksFull, tuning.SmallPatience*min(max(screens, 1), maxListings)
+	}
+	if lacks != w.lack || now > w.outingAt.Add(tuning.OutingLasts) {
+		if lacks != heirLacksAll {
+			patience = unit.Jitter(s.rand, patience)
+		}
+		w.lack, w.outingAt = lacks, now.Add(patience)
+	}
+	w.outing = lacks != lacksNothing && now >= w.outingAt
+}
