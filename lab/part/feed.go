@@ -53,6 +53,9 @@ func (pr *process) feedOnce(a *api) error {
 	for index := max(int((p.now()+time.Second-1)/time.Second), 0); ; index++ {
 		chunk := p.source.Chunk(index)
 		var line bytes.Buffer
+		if p.setup.Source.Stream.SmallMbps > 0 {
+			record.WriteSmallSource(&line, p.small.Chunk(index))
+		}
 		record.WriteSourceLine(&line, len(chunk))
 		added, _ := describe(bytes.NewReader(chunk)) // memory cannot fail to be read
 		for _, piece := range p.source.Pieces(index) {

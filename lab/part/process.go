@@ -103,6 +103,9 @@ func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
 		args := append([]string{"origin", "--advertise", advertised(line, FirstPort+o.Seat), "--rtmp", "off", "--stream", rate(s.Source.Stream.Mbps)}, common...)
+		if small := s.Source.Stream.SmallMbps; small > 0 { // otherwise it offers none, since the chunks hold no video
+			args = append(args, "--small", rate(small))
+		}
 		if o.Backup {
 			return append(args, "--upload", rate(s.BackupMbps), "--backup", o.Link)
 		} else if o.BackupLine != nil {

@@ -149,6 +149,7 @@ type Status struct {
 	Proc         check.ProcID
 	At           time.Duration
 	Name, Parent string
+	SmallParent  string
 	AlsoFrom     []string
 	UploadMbps   float64
 	Counters     Counters

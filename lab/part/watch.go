@@ -80,7 +80,7 @@ func (pr *process) readEvents(stdout io.Reader, watchers *sync.WaitGroup) {
 // the loss that a player would suffer.
 func (pr *process) watchPlayed(a *api) {
 	p := pr.part
-	played, err := a.open(pr.ctx, http.MethodGet, "/played", nil)
+	played, err := a.open(pr.ctx, http.MethodGet, "/played?pictures=all", nil)
 	if err == nil {
 		err = pr.readPlayed(played)
 		played.Close()
@@ -159,6 +159,7 @@ func (pr *process) readStatus(a *api) {
 		AlsoFrom     []string `json:"also_from"`
 		UploadMbps   float64  `json:"upload_mbps"`
 		Counters     Counters
+		SmallParent  string `json:"small_parent"`
 		Archive      struct {
 			Link        string
 			PushedBytes int64 `json:"pushed_bytes"`
@@ -172,7 +173,7 @@ func (pr *process) readStatus(a *api) {
 		pr.part.failIf(errors.Join(errors.New("cannot read /status"), err))
 		return
 	}
-	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, AlsoFrom: s.AlsoFrom, UploadMbps: s.UploadMbps, Counters: s.Counters}
+	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, SmallParent: s.SmallParent, AlsoFrom: s.AlsoFrom, UploadMbps: s.UploadMbps, Counters: s.Counters}
 	if pr.IsOrigin() {
 		status.ArchiveLink, status.PushedBytes = s.Archive.Link, s.Archive.PushedBytes
 		status.Figures = figuresIn(text)

@@ -3,6 +3,7 @@
 package run
 
 import (
+	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
 	"umbra/lab/part"
 )
@@ -20,6 +21,7 @@ type shape struct {
 
 type link struct {
 	parent      check.ProcID
+	smallParent check.ProcID
 	named       int // polls on end
 	counters    part.Counters
 	uploadMbps  float64 // its own figure
@@ -43,7 +45,7 @@ func (c *conductor) takeStatus(s part.Status) {
 	}
 	l := c.shape.links[s.Proc]
 	if l == nil {
-		l = &link{parent: check.NoProc}
+		l = &link{parent: check.NoProc, smallParent: check.NoProc}
 		c.shape.links[s.Proc] = l
 	}
 	if _, known := c.shape.peers[s.Name]; !known && s.Name != "" {
@@ -59,9 +61,11 @@ func (c *conductor) takeStatus(s part.Status) {
 			c.sources.takeStatus(s)
 		}
 	}
-	parent := check.NoProc
-	if peer, known := c.shape.peers[s.Parent]; known {
-		parent = c.world.latest[peer]
+	parent, smallParent := c.processNamed(s.Parent), c.processNamed(s.SmallParent)
+	if smallParent != l.smallParent {
+		l.smallParent, l.named = smallParent, 0
+		c.trace(s.At, s.Proc, "small parent p%d", smallParent)
+		c.checker.Observe(check.Observation{Kind: check.SawParent, Proc: s.Proc, At: s.At, Picture: chunk.Small, Parent: smallParent})
 	}
 	if parent != l.parent {
 		l.parent, l.named = parent, 0
@@ -81,6 +85,14 @@ func (c *conductor) takeStatus(s part.Status) {
 	}
 }
 
+// processNamed returns the newest process of the peer with that name in /status, or NoProc.
+func (c *conductor) processNamed(name string) check.ProcID {
+	if peer, known := c.shape.peers[name]; known {
+		return c.world.latest[peer]
+	}
+	return check.NoProc
+}
+
 // holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart.
 func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 	h := c.world.hosts[c.world.procs[s.Proc].Host]
@@ -88,9 +100,9 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 		return
 	}
 	named := map[check.HostID]bool{c.world.procs[l.parent].Host: true}
-	for _, name := range s.AlsoFrom {
-		if peer, known := c.shape.peers[name]; known {
-			named[c.world.procs[c.world.latest[peer]].Host] = true
+	for _, name := range append(s.AlsoFrom, s.SmallParent) {
+		if other := c.processNamed(name); other != check.NoProc {
+			named[c.world.procs[other].Host] = true
 		}
 	}
 	var all, fromNamed int64

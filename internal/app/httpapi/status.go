@@ -31,15 +31,16 @@ type Status struct {
 	WaitingFor   tree.WaitCause `json:"waiting_for,omitempty"`
 	UnansweredS  float64        `json:"unanswered_s"`
 
-	Peer     identity.Name `json:"peer"`
-	Parent   string        `json:"parent"`
-	AlsoFrom []string      `json:"also_from,omitempty"`
-	Standby  string        `json:"standby"`
-	Depth    int           `json:"depth"`
-	Children []Child       `json:"children"`
-	Subtree  Subtree       `json:"subtree"`
-	Audience int           `json:"audience"`
-	Tight    bool          `json:"tight"`
+	Peer        identity.Name `json:"peer"`
+	Parent      string        `json:"parent"`
+	AlsoFrom    []string      `json:"also_from,omitempty"`
+	SmallParent string        `json:"small_parent,omitempty"`
+	Standby     string        `json:"standby"`
+	Depth       int           `json:"depth"`
+	Children    []Child       `json:"children"`
+	Subtree     Subtree       `json:"subtree"`
+	Audience    int           `json:"audience"`
+	Tight       bool          `json:"tight"`
 
 	Listen        string  `json:"listen"`
 	Addr          string  `json:"addr"`
@@ -173,6 +174,7 @@ func StatusOf(p peer.Status) Status {
 		Peer:         p.Peer.Name,
 		Parent:       nameOf(p.Parent),
 		AlsoFrom:     namesOf(p.AlsoFrom),
+		SmallParent:  nameOf(p.SmallParent),
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
 		Children:     make([]Child, len(p.Children)),

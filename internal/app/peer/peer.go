@@ -232,12 +232,14 @@ type Status struct {
 	SendFailure error
 	// Showing is what is on a viewer's screen. The rest is about the full picture.
 	Showing pictures.Showing
+	// SmallParent is zero unless the process has a parent in the small picture's tree.
+	SmallParent identity.ID
 }
 
 // Status returns the present figures.
 func (p *Peer) Status() (s Status) {
 	p.Do(func(node tree.Node, now unit.Instant) {
-		s = Status{node.Status(now), p.endpoint.Counters, p.endpoint.Sessions(), p.recentSpare.Value, p.socket.SendFailure(), showing(node, now)}
+		s = Status{node.Status(now), p.endpoint.Counters, p.endpoint.Sessions(), p.recentSpare.Value, p.socket.SendFailure(), showing(node, now), smallParent(node)}
 		if p.resting {
 			s.State, s.Lag, s.Unanswered, s.Parent, s.Standby, s.Depth, s.Slots = Resting, 0, 0, identity.ID{}, identity.ID{}, 0, 0
 		}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/tree"
 	"umbra/internal/tree/pictures"
 )
@@ -17,4 +18,11 @@ func showing(node tree.Node, now unit.Instant) pictures.Showing {
 		return viewer.Showing(now)
 	}
 	return pictures.Showing{}
+}
+
+func smallParent(node tree.Node) identity.ID {
+	if viewer, ok := node.(*pictures.Viewer); ok {
+		return viewer.SmallParent()
+	}
+	return identity.ID{}
 }
