@@ -21,6 +21,7 @@ type Account struct {
 	Shortages int
 
 	leases, counted int
+	gone            bool // as of the last Settle
 }
 
 // Open adds an account to the ledger.

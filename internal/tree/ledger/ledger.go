@@ -56,12 +56,12 @@ func (b *Ledger) Fits() bool { return b.sum().lasts(b.Budget, tuning.MoveTime) }
 func (b *Ledger) Settle(now unit.Instant) {
 	b.review(now)
 	b.reprieve(now)
-	gone := b.uploadHasGone()
+	b.noteGone()
 	for !b.Fits() {
-		switch l := b.nextToGo(gone); {
-		case l.rank.Claim == Joining || !gone && !l.searched(now):
+		l := b.nextToGo()
+		if l.rank.Claim == Joining || !l.account.gone && !l.searched(now) {
 			l.Press(now)
-		default:
+		} else {
 			l.Evict(now)
 		}
 	}
@@ -115,8 +115,8 @@ func (b *Ledger) reprieve(now unit.Instant) {
 }
 
 // nextToGo returns the lease with the lowest rank. When the upload has gone, those on the overdraft count too, because they are fed from it.
-func (b *Ledger) nextToGo(gone bool) *Lease {
-	viewer := b.lowest(func(l *Lease) bool { return l.rank.Claim != Joining && (l.booked() || gone && l.fed()) })
+func (b *Ledger) nextToGo() *Lease {
+	viewer := b.lowest(func(l *Lease) bool { return l.rank.Claim != Joining && (l.booked() || l.account.gone && l.fed()) })
 	// A trial takes only its predecessor's room, so ending it would not save a leaf. It is also that leaf's best hope of a place.
 	if viewer != nil && viewer.rank.Size <= 1 {
 		return viewer
@@ -124,9 +124,11 @@ func (b *Ledger) nextToGo(gone bool) *Lease {
 	return cmp.Or(b.lowest(func(l *Lease) bool { return l.rank.Claim == Joining && l.booked() }), viewer)
 }
 
-// uploadHasGone reports whether a node has fewer slots than when it took one of its children.
-func (b *Ledger) uploadHasGone() bool {
-	return !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account.Alone < l.fitted })
+// noteGone marks the accounts whose nodes have fewer slots than when they took one of their children.
+func (b *Ledger) noteGone() {
+	for _, a := range b.accounts {
+		a.gone = !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account == a && a.Alone < l.fitted })
+	}
 }
 
 func (b *Ledger) highest(match func(*Lease) bool) *Lease { return b.pick(1, match) }

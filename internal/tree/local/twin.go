@@ -14,8 +14,12 @@ import (
 // A process that is in both pictures' trees has a node in each, and each is the other's twin. They have one uplink, one ledger and one
 // knowledge of the NAT. This file says how they divide the free room between their joiners. Orphans of either picture may have all of it.
 
+// originKeepsFull is the number of slots that an origin never gives to the small picture. With fewer, the full tree could hardly change its top.
+const originKeepsFull = 2
+
 // allotment is what the origin has last asked this peer to keep for the small picture.
 type allotment struct {
+	offered   bool      // the origin sends a small picture
 	share     float64   // of the whole slots
 	remainder unit.Rate // the least that is worth joining the small tree for; zero if none is
 	run       uint64
@@ -25,7 +29,7 @@ type allotment struct {
 // Pair makes n, which is new, the small twin of full.
 func (n *Node) Pair(full *Node) {
 	n.Twin, full.Twin = full, n
-	n.Uplink, n.Account = full.Uplink, full.Account.Ledger.Open()
+	n.Uplink, n.Conns.Uplink, n.Account = full.Uplink, full.Uplink, full.Account.Ledger.Open()
 	n.Conns.Pair(&full.Conns)
 }
 
@@ -52,7 +56,7 @@ func (n *Node) Allot(m *wire.SignedBulletin) {
 	if m.Run == a.run && m.Time < a.at {
 		return
 	}
-	*a = allotment{share: m.Kept.Share(nat.ServedBy(new(n.Conns.NAT.Self()))), remainder: m.Kept.Remainder, run: m.Run, at: m.Time}
+	*a = allotment{offered: m.Small, share: m.Kept.Share(nat.ServedBy(new(n.Conns.NAT.Self()))), remainder: m.Kept.Remainder, run: m.Run, at: m.Time}
 }
 
 // OwesSmall reports whether the small picture's tree needs upload of this node's, which must be the full one.
@@ -69,7 +73,10 @@ func (n *Node) OwesSmall() bool {
 func (n *Node) kept(whole int) int {
 	exact := n.allotment.share * float64(whole)
 	if n.Position.IsRoot() {
-		return max(0, min(int(math.Ceil(exact)), whole-n.Limits.MinSlots))
+		return max(0, min(int(math.Ceil(exact)), whole-originKeepsFull))
+	}
+	if n.allotment.offered && n.Uplink.Declared() && whole >= tuning.ProbedSlots {
+		exact = max(exact, 1) // joiners ask servers first, so those are always in the small tree
 	}
 	return int(exact + float64(uint16(n.ID.Rest))/(1<<16))
 }
@@ -78,7 +85,7 @@ func (n *Node) kept(whole int) int {
 func (n *Node) allotted(cost float64) int {
 	if !n.Small() {
 		whole := n.slotsBeside(0, cost)
-		if n.Twin == nil && n.allotment.share == 0 {
+		if n.Twin == nil && !n.allotment.offered {
 			return whole
 		}
 		return min(whole-n.kept(whole), n.slotsBeside(n.twinsChildren(), cost))

@@ -17,6 +17,8 @@ import (
 const (
 	// leastFree is the number of small slots that are kept free for the first who come.
 	leastFree = 4
+	// mostDark bounds the joiners without a picture that room is made for, as a share of the viewers. Anybody can stand in a queue, and never take his place.
+	mostDark = 0.1
 	// growthMemory is about the time over which the growth of the audience is averaged.
 	growthMemory = 3 * time.Second
 	// takesEffect is about how long a new share needs to go down the trees, and the counts that follow from it to come back.
@@ -37,6 +39,9 @@ type Reserve struct {
 type Tree struct {
 	Rate    unit.Rate
 	Classes wire.ByClass[wire.ClassTotals]
+	Queued  wire.ByClass[int]
+	// Short holds the classes whose free slots are kept for orphans.
+	Short wire.ReachClasses
 }
 
 // class is the state for the relays that one class of viewers can reach.
@@ -61,7 +66,7 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 	var wanted, supply [wire.ReachClassCount]float64
 	for c := range wire.ReachClassCount {
 		f, s := &full.Classes[c], &small.Classes[c]
-		wanted[c] = r.wanted(since, c, f, s)
+		wanted[c] = r.wanted(since, c, full, small)
 		supply[c] = float64(f.Fed+f.Free)*perWhole + float64(s.Fed+s.Free)
 	}
 	for c := range wire.ReachClassCount {
@@ -83,16 +88,21 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 }
 
 // wanted returns how many small slots should be free for a class: for its orphans, and for the joiners that the full picture will have no room for.
-func (r *Reserve) wanted(since time.Duration, c wire.ReachClass, full, small *wire.ClassTotals) float64 {
-	state, viewers := &r.classes[c], float64(full.Viewers+small.Viewers)
+func (r *Reserve) wanted(since time.Duration, c wire.ReachClass, full, small *Tree) float64 {
+	onFull, onSmall, dark := float64(full.Classes[c].Viewers), float64(small.Classes[c].Viewers), float64(small.Queued[c])
+	dark = min(dark, leastFree+mostDark*(onFull+onSmall))
+	state, viewers, fullRoom := &r.classes[c], onFull+onSmall+dark, float64(full.Classes[c].Free)
 	state.arrivals.note(since, viewers)
-	state.overflow.note(since, float64(small.Viewers)-float64(full.Free))
+	state.overflow.note(since, onSmall+dark-fullRoom)
+	if full.Short.Has(c) {
+		fullRoom = 0
+	}
 	spare, ahead, least := r.Values.SmallSpare, r.Values.SmallAhead, 0.0
 	if c == wire.StrictIPv4 {
 		spare, ahead, least = r.Values.StrictSpare, r.Values.StrictAhead, leastFree
 	}
 	coming := min(max(0, min(state.arrivals.rate, state.overflow.rate))*ahead.Seconds(), 4*viewers)
-	return least + spare*float64(small.Viewers) + max(0, spare*float64(full.Viewers)+coming-float64(full.Free))
+	return least + dark + spare*onSmall + max(0, spare*onFull+coming-fullRoom)
 }
 
 // steer returns the share to ask for, given the part of the supply that is lacking.
