@@ -21,7 +21,9 @@ type Bulletin struct {
 	Ended    bool             // the operator has ended the broadcast
 	Keepers  []netip.AddrPort // a few of the archive's
 	Watching uint32           // people; zero if not known
-	Short    ReachClasses     // only the origin gives joiners the permits that these can use
+	Short    ReachClasses     // these have little room, so the permits that they can use go to the origin
+	Surplus  ReachClasses     // these have more than their reserve, so any relay offers permits to those who wait
+	Enough   ReachClasses     // and these have room for all who wait, so any entry peer admits joiners
 	Full     ReachClasses     // of those, the ones that have little more than their reserve
 	Scarce   ReachClasses     // other viewers leave the relays that these can reach
 	Late     bool             // a viewer is falling behind while room is short, so no joiner starts to play unless it brings room
@@ -40,6 +42,8 @@ func (m *Bulletin) fields(c *coder) {
 	u8(c, &m.Full)
 	u8(c, &m.Scarce)
 	c.flag(&m.Late)
+	u8(c, &m.Surplus)
+	u8(c, &m.Enough)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

@@ -17,6 +17,9 @@ const (
 // ReachClasses is a set of classes.
 type ReachClasses uint8
 
+// AllClasses holds every class.
+const AllClasses ReachClasses = 1<<ReachClassCount - 1
+
 // Set returns the set that holds only c.
 func (c ReachClass) Set() ReachClasses { return 1 << c }
 

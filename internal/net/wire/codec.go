@@ -59,6 +59,7 @@ const (
 	kindCount
 	kindStampRequest
 	kindStamp
+	kindOpenings
 
 	firstSealed = kindPulse
 )
@@ -86,7 +87,8 @@ var makers = map[kind]func() Message{
 	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count], kindSignal: fresh[Signal],
 	kindOutdated: fresh[Outdated], kindPlainStamp: fresh[PlainStamp], kindLineClaim: fresh[LineClaim], kindLineVerdict: fresh[LineVerdict],
 	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp], kindAskNotes: fresh[AskNotes], kindNotes: fresh[Notes],
-	kindIndoors: fresh[Indoors],
+	kindOpenings: fresh[Openings],
+	kindIndoors:  fresh[Indoors],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

@@ -118,6 +118,7 @@ type Welcome struct {
 	Verdict  Verdict
 	Observed netip.AddrPort   // where the Ask came from
 	Entries  []netip.AddrPort // others to ask, best first
+	Small    SmallPicture
 
 	// A referral ends here.
 	Rate     unit.Rate     // the stream's
@@ -139,6 +140,7 @@ func (m *Welcome) code(c *coder) {
 	u8(c, &m.Verdict)
 	c.addr(&m.Observed)
 	list(c, &m.Entries, MaxEntries, func(a *netip.AddrPort, c *coder) { c.addr(a) })
+	u8(c, &m.Small)
 	if m.Verdict == Referred {
 		return
 	}

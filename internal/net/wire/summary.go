@@ -126,11 +126,12 @@ type Summary struct {
 	Totals
 	Rank      Rank
 	Self      Offer
-	Fallbacks []Offer   // descendants that could take an orphan
-	Free      []Offer   // batches of permits; an empty one withdraws the last
-	Entries   []Entry   // some of the subtree's entry peers
-	Places    []Place   // the least deserved slot at each depth
-	Climbers  []Climber // the heaviest peer at each depth, and the strongest of all
+	Fallbacks []Offer           // descendants that could take an orphan
+	Free      []Offer           // batches of permits; an empty one withdraws the last
+	Entries   []Entry           // some of the subtree's entry peers
+	Places    []Place           // the least deserved slot at each depth
+	Climbers  []Climber         // the heaviest peer at each depth, and the strongest of all
+	Waiting   *ByClass[Waiters] // for the full picture; nil if nobody is, and in that picture's own tree
 }
 
 // reportReserve is the most that a sealed Report takes beside its Summary.
@@ -179,5 +180,8 @@ func (m *Summary) code(c *coder) {
 		list(c, &m.Places, MaxLevels, (*Place).code)
 		list(c, &m.Climbers, MaxLevels+1, (*Climber).code)
 		list(c, &m.Entries, MaxListedEntries, (*Entry).code)
+		if m.Waiting != nil || c.mode == reading { // the full picture pays nothing for it
+			optional(c, &m.Waiting, codeWaiting)
+		}
 	})
 }
