@@ -184,6 +184,9 @@ func (c *Carrier) fresh(addr netip.AddrPort, start func(*link)) *link {
 
 func (c *Carrier) close(l *link) {
 	c.doubted = c.doubted || !l.open() && !l.toOpen && l.indoors == nil
+	if l.addr == c.inIPv6 && !l.open() {
+		c.inIPv6 = netip.AddrPort{}
+	}
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
 	for _, id := range [...]ID{l.id, l.rival} {
 		if id != 0 {

@@ -39,7 +39,8 @@ type network struct {
 	udpAt              time.Time
 	detour             mtu.Detour
 
-	// inIPv6 is the open program that was last reached over IPv6. It tells a connection indoors its address in that family.
+	// inIPv6 is the last open program that was mentioned in IPv6, unless it could not be reached.
+	// It tells a connection indoors its address in that family.
 	inIPv6 netip.AddrPort
 
 	failure string
@@ -96,9 +97,6 @@ func (c *Carrier) use(l *link, id ID) {
 		return
 	}
 	c.overTCP, c.udpAt = false, c.clock()
-	if l.toOpen && l.addr.Addr().Is6() {
-		c.inIPv6 = l.addr
-	}
 	if l.rival != 0 {
 		c.browser.Close(l.rival)
 	}

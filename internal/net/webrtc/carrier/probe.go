@@ -31,6 +31,8 @@ func (c *Carrier) Mention(program netip.AddrPort) {
 	if program.Addr().Is4() {
 		c.programs = slices.DeleteFunc(c.programs, func(p netip.AddrPort) bool { return wire.HostOf(p.Addr()) == wire.HostOf(program.Addr()) })
 		c.programs = bounded.Push(c.programs, program, probedPrograms)
+	} else {
+		c.inIPv6 = program
 	}
 }
 
