@@ -37,13 +37,15 @@ type Origin struct {
 	reached  bool
 	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
 	census   census.Total
-	signer   chunk.Signer
-	verifier chunk.Verifier
-	run      uint64
-	watching uint32            // people, as of the last round
-	signed   uint64            // the newest chunk
-	named    []netip.AddrPort  // the keepers that bulletins name at present
-	pair     func() *wire.Pair // set by a Broadcaster
+	// smallCensus counts the people whom the small picture's tree speaks for. It is nil without that tree.
+	smallCensus *census.Total
+	signer      chunk.Signer
+	verifier    chunk.Verifier
+	run         uint64
+	watching    uint32            // people, as of the last round
+	signed      uint64            // the newest chunk
+	named       []netip.AddrPort  // the keepers that bulletins name at present
+	pair        func() *wire.Pair // set by a Broadcaster
 	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
 	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -219,13 +221,14 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
 		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
+		Surplus: o.gate.Surplus, Enough: o.gate.Enough,
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.desk.Hold.On() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Enough == o.gate.Enough && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.desk.Hold.On() {
 		return
 	}
 	o.signNewBulletin(now)
@@ -265,6 +268,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.countPeople(now)
 		o.desk.Round(now)
 		o.judgeHold(now)
+		o.desk.OfferOpenings(now)
 		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
 		n.Rounds.Finished(now, tuning.QuickRound)
@@ -309,5 +313,8 @@ func (o *Origin) Status(now unit.Instant) Status {
 	}
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	s.Origin.Played = o.played
+	if o.node.Twin != nil && o.smallCensus != nil {
+		s.Origin.addSmall(now, o.smallCensus)
+	}
 	return s
 }

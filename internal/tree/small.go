@@ -40,6 +40,7 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
 	root.run, root.stream, root.pair = o.run, mirror, o.pairForSmall
 	root.pairWith(o.relay)
+	o.smallCensus = &root.census
 	limits := local.OriginLimits
 	limits.MinSlots = 0
 	root.node.Limits = &limits
@@ -69,7 +70,7 @@ func (r *SmallRoot) steer(now unit.Instant) {
 }
 
 func (o *Origin) counted() *reserve.Tree {
-	return &reserve.Tree{Rate: o.node.Rate, Classes: o.down.Subtree.Totals().Classes}
+	return &reserve.Tree{Rate: o.node.Rate, Classes: o.down.Subtree.Totals().Classes, Queued: o.gate.Queued(), Short: o.node.Position.Short}
 }
 
 // Advance implements Node.
@@ -121,11 +122,8 @@ func (r *relay) Introduces(from netip.AddrPort, m wire.Message) bool {
 	return r.node.Conns.Introduces(from, m)
 }
 
-// HearsOfSmall reports whether the newest bulletin says that the origin sends a small picture.
-func (v *Viewer) HearsOfSmall() bool {
-	bulletin := v.node.Bulletins.Signed
-	return bulletin != nil && bulletin.Small
-}
+// HearsOfSmall reports whether the origin sends a small picture.
+func (v *Viewer) HearsOfSmall() bool { return v.up.HearsOfSmall() }
 
 // NewTwin returns a node in the small picture's tree that shares v's upload. They must never run at the same time, and v must have no other twin.
 func (v *Viewer) NewTwin(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {

@@ -66,6 +66,7 @@ type OriginStatus struct {
 	Epoch         uint32
 	Pair          *PairStatus       // nil unless there are two origins
 	People        *wire.People      // nil for a few seconds after a restart or a stall, until the audience has been heard from
+	Small         uint32            // people who watch the small picture, and are not among People
 	Caveats       census.Caveats    // of People
 	Reached       bool              // a question has come from as far away as the link is meant to work
 	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
@@ -76,12 +77,26 @@ type OriginStatus struct {
 	Jumps         int              // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
+// addSmall adds the people who count themselves in the small picture's tree. For the full picture's quality, they are all in its queue.
+func (s *OriginStatus) addSmall(now unit.Instant, small *census.Total) {
+	s.Quality.AddQueue(small.Quality(now))
+	people := small.People(now)
+	if s.People == nil || people == nil {
+		s.People = nil
+		return
+	}
+	s.Small, s.People.Behind, s.People.Queued = people.Watching, s.People.Behind+people.Behind, s.People.Queued+people.Queued
+	caveats := small.Caveats(now, *people)
+	s.Caveats.TooSlow += caveats.TooSlow
+	s.Caveats.OutOfReach += caveats.OutOfReach
+}
+
 // status fills in what is common to all nodes.
 func (r *relay) status() Status {
 	n, self := &r.node, r.node.Conns.NAT.Self()
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
-		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.SafeSlots(),
+		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.MostKept(),
 		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open

@@ -105,6 +105,7 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 		v.beginRound(now)
 		v.desk.Round(now)
 		v.up.Round(now)
+		v.up.TakeOpenings(now, v.desk.OfferOpenings(now))
 		if v.desk.Busy() {
 			v.up.LookAround(now)
 		}
@@ -167,7 +168,7 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
-	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, p.Notes()
+	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
 	s.AlsoFrom = v.up.AlsoFrom(now)
 	s.Wait, s.Unanswered = v.up.Waiting(now)
 	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()
@@ -178,7 +179,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 }
 
 // Notes returns Status.Notes, at less cost.
-func (v *Viewer) Notes() []byte { return v.player.Notes() }
+func (v *Viewer) Notes() []byte { return v.up.NewestNotes() }
 
 // Rate returns Status.Rate, at less cost.
 func (v *Viewer) Rate() unit.Rate { return v.node.Rate }

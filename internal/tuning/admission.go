@@ -99,6 +99,25 @@ const (
 	JoinCountHalfLife = 5 * time.Minute
 )
 
+// The waitlist, in which viewers of the small picture wait for the full one.
+const (
+	// A joiner gives the small picture SmallJoinPatience to come, before it asks for the full one again.
+	SmallJoinPatience = 10 * time.Second
+	// OpeningsPerRound bounds the permits that one node sends down the small picture's tree.
+	OpeningsPerRound = 256
+	// OpeningTime is how long an opening takes to reach a waiter, and the waiter to reach the relay.
+	OpeningTime = 2 * time.Second
+	// A slot that has stayed empty after LapsesToLot openings is given by lot, so that no false claim to be first can keep it empty.
+	LapsesToLot = 2
+	// A waiter whose opening came to nothing is listed again after FirstOpeningPause.
+	FirstOpeningPause = 2 * time.Second
+	// That pause grows with each further failure, up to LastOpeningPause.
+	LastOpeningPause = 30 * time.Second
+	// Others than the origin hand out a short class's permits while it has SurplusMargin free slots beyond its reserve.
+	// They hear of a change only with the next bulletin.
+	SurplusMargin = 12
+)
+
 // Trials: a joiner that brings room is fed beside the child whose place it takes, until that child has moved.
 const (
 	// A joiner leaves a parent that has held it for LongestHold, which allows for its parent's trial and then its own on slow lines.

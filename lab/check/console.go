@@ -19,6 +19,7 @@ type Figure string
 // The figures that are held against the record.
 const (
 	Watching Figure = "watching"
+	Small    Figure = "small"
 	Behind   Figure = "behind"
 	Queue    Figure = "queue"
 	Archived Figure = "archived"
@@ -71,14 +72,48 @@ func (cn Console) during(t truth, s span) (least, most int) {
 
 // peopleIn counts the viewers in some states. The states are their own word, which judgeReports holds against what they played.
 func (cn Console) peopleIn(origin PeerID, viewers []viewer, states []string, perhaps ...string) truth {
+	return cn.people(origin, viewers, func(v viewer) (spans, spans) {
+		return v.inState(states...), v.inState(slices.Concat(states, perhaps)...)
+	})
+}
+
+// people counts viewers, given when each surely belongs to a figure, and when it may.
+func (cn Console) people(origin PeerID, viewers []viewer, when func(viewer) (surely, perhaps spans)) truth {
 	least, most := make([]int, cn.run.ticks()), make([]int, cn.run.ticks())
 	absent := union(cn.run.origins.downtimes()[origin], cn.run.origins.notAlone(origin))
 	for _, v := range viewers {
 		unheard := union(absent, cn.run.noPath(v.host, HostID(origin)), v.paused)
-		cn.run.countSpans(least, v.inState(states...).minus(unheard))
-		cn.run.countSpans(most, v.inState(slices.Concat(states, perhaps)...))
+		surely, perhaps := when(v)
+		cn.run.countSpans(least, surely.minus(unheard))
+		cn.run.countSpans(most, perhaps)
 	}
 	return truth{levels(least), levels(most)}
+}
+
+// smallJoinTime is how long a joiner may be on its way to the small picture before it must be counted in the queue.
+const smallJoinTime = 5 * time.Second
+
+// belongs returns when a viewer surely belongs to a figure of people, and when it may. One that has both pictures may be in either's.
+func (v viewer) belongs(f Figure) (surely, perhaps spans) {
+	full, behind, queued := v.inState(stateLive, stateIdle, stateEnded), v.inState(stateBehind), v.inState(stateQueued)
+	waits := v.inState(stateQueued, stateJoining)
+	var small, smallBehind spans
+	if v.small != nil {
+		onSmall := *v.process
+		onSmall.track, v.process = *v.small, &onSmall
+		small, smallBehind = v.inState(stateLive, stateIdle, stateEnded), v.inState(stateBehind)
+		queued = queued.minus(spans{{v.alive.from, v.alive.from + smallJoinTime}})
+	}
+	switch f {
+	case Watching:
+		return full.minus(small), full
+	case Small:
+		return small.minus(full), small
+	case Behind:
+		behind = union(behind, smallBehind).minus(union(full, small))
+		return behind, behind
+	}
+	return queued.minus(union(small, smallBehind)), waits.minus(small)
 }
 
 // archivedItems counts the items that an origin has called archived. One that it announced twice may count twice.
@@ -136,7 +171,7 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 	for _, origin := range cn.run.origins.peers {
 		cn.judgeOrigin(origin, r, viewers)
 	}
-	for _, name := range []Figure{Watching, Behind, Queue, Unheard, Unanswered, Archived} {
+	for _, name := range []Figure{Watching, Small, Behind, Queue, Unheard, Unanswered, Archived} {
 		switch f := r.Figures[string(name)]; {
 		case f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported:
 			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
@@ -149,13 +184,13 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 
 func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer) {
 	truths := map[Figure]truth{
-		Watching: cn.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
-		Behind:   cn.peopleIn(origin, viewers, []string{stateBehind}),
-		Queue:    cn.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
 		Unheard:  cn.peopleIn(origin, viewers, nil, stateLive, stateIdle, stateEnded, stateBehind, stateQueued, stateJoining),
 		Archived: cn.archivedItems(origin),
 	}
 	truths[Unanswered] = truths[Unheard]
+	for _, f := range []Figure{Watching, Small, Behind, Queue} {
+		truths[f] = cn.people(origin, viewers, func(v viewer) (spans, spans) { return v.belongs(f) })
+	}
 	var lying spans
 	for _, v := range viewers {
 		if len(v.lying) > 0 {
@@ -217,7 +252,7 @@ func peopleShown(readings []reading) (unheard, counted map[time.Duration]int) {
 		switch seen.figure {
 		case Unheard, Unanswered:
 			unheard[seen.at] += seen.value
-		case Watching, Behind, Queue:
+		case Watching, Small, Behind, Queue:
 			counted[seen.at] += seen.value
 		}
 	}

@@ -32,6 +32,9 @@ func (p *process) readConsole() {
 		watching, behind, queue = int(people.Watching), int(people.Behind), int(people.Queued)
 	}
 	saw(check.Watching, watching)
+	if origin.People != nil && h.sim.scenario.Stream.SmallMbps > 0 {
+		saw(check.Small, int(origin.Small))
+	}
 	saw(check.Behind, behind)
 	saw(check.Queue, queue)
 	if a := p.archivist; a != nil && a.registrar != nil {

@@ -122,6 +122,7 @@ func (d *Desk) Round(now unit.Instant) {
 		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
 	}
 	if d.Gate != nil {
+		d.Gate.waiting, d.Gate.twoPictures = d.waiting(now), d.Node.Twin != nil
 		d.Gate.round(now, since, d.Subtree, &d.Node.Position, &wanted)
 	}
 	d.Subtree.SetDesk(wanted, d.share().Bytes(time.Second)/(2*stampBytes))
@@ -155,7 +156,7 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	if backlog > 2*burst {
 		return
 	}
-	w, whole := &wire.Welcome{Nonce: m.Nonce, Observed: from}, backlog <= burst && n.Rate != 0 && n.Position.Path != nil
+	w, whole := &wire.Welcome{Nonce: m.Nonce, Observed: from, Small: d.small()}, backlog <= burst && n.Rate != 0 && n.Position.Path != nil
 	repeats := false // the asker has just been given a permit
 	if d.Gate != nil && m.Purpose == wire.ToReattach && !d.Subtree.FeedsTooNarrow(now, m.Self.ID) {
 		repeats = !d.Gate.noteNeed(now, from.Addr(), q.class)
@@ -177,6 +178,18 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	}
 	n.Counters.Answers++
 	n.Conns.SendPlain(now, from, w)
+}
+
+// small returns what the desk tells askers of the small picture.
+func (d *Desk) small() wire.SmallPicture {
+	n := d.Node
+	switch {
+	case n.Small() || n.Twin != nil && n.Twin.Position.Path != nil && !n.Twin.Retiring:
+		return wire.SmallHere
+	case n.Bulletins.Signed != nil && n.Bulletins.Signed.Small:
+		return wire.SmallElsewhere
+	}
+	return wire.NoSmall
 }
 
 // question is one Ask that a Desk is answering.
@@ -234,7 +247,7 @@ func (q *question) answer(w *wire.Welcome, repeats bool) {
 // restock fetches a batch from elsewhere for each joiner that a busy desk answers. Otherwise the entry peers in the link would
 // put the whole crowd into their own subtrees, and a browser needs a new connection for each peer that it is referred to.
 func (q *question) restock() {
-	if q.Gate != nil || !q.Busy() || q.Node.Position.Short.Has(q.class) {
+	if q.Gate != nil || !q.Busy() || q.Node.Closed().Has(q.class) {
 		return
 	}
 	if q.drawn[q.class]++; q.drawn[q.class] == wire.MaxOffers {
@@ -244,7 +257,7 @@ func (q *question) restock() {
 }
 
 func (q *question) answerJoiner(w *wire.Welcome) {
-	closed, admits := q.Node.Position.Short, true
+	closed, admits := q.Node.Closed(), true
 	j := q.joiner
 	if q.Gate != nil {
 		for _, tag := range q.ask.Failed {
@@ -261,7 +274,7 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 	// Unless the class is short, there is room elsewhere. But that is only the summaries' word, so the origin queues a joiner that comes back.
 	bulletin, first := q.Node.Bulletins.Signed, !q.ask.Self.Addr.IsValid()
 	ended := bulletin != nil && bulletin.Ended
-	if q.emptyHanded = len(w.Offers) == 0; q.emptyHanded && !ended && !q.Node.Position.Short.Has(q.class) && (q.Gate == nil || first && !j.crowded && q.Gate.Spare() > tuning.MostEntryRoom) {
+	if q.emptyHanded = len(w.Offers) == 0; q.emptyHanded && !ended && !q.Node.Closed().Has(q.class) && (q.Gate == nil || first && !j.crowded && q.Gate.Spare() > tuning.MostEntryRoom) {
 		w.Verdict = wire.Referred
 		return
 	}

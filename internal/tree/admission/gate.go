@@ -13,6 +13,7 @@ import (
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
+	"umbra/internal/tree/waitlist"
 	"umbra/internal/tuning"
 )
 
@@ -25,21 +26,25 @@ const maxNeeds = 256
 type Gate struct {
 	// Tight holds the classes whose relays should fill more of their upload.
 	Tight wire.ReachClasses
+	// Surplus and Enough are as in wire.Bulletin.
+	Surplus, Enough wire.ReachClasses
 	// Counted is how many admitted people the census last found, or wire.MaxCount while it does not know.
 	Counted uint32
 	// Withheld is how many more permits to hold, for viewers whose places may not last.
 	Withheld int
 
-	values     *tuning.Values
-	classes    [wire.ReachClassCount]account
-	wanted     wire.ReachClasses // the classes that have viewers or joiners
-	needs      []need
-	spare      int
-	tickets    *permit.Tickets
-	joinCounts joinCounts
-	lines      lineHolders
-	heard      heard
-	retryRate  int // Asks a second from the queue
+	values      *tuning.Values
+	classes     [wire.ReachClassCount]account
+	wanted      wire.ReachClasses // the classes that have viewers or joiners
+	needs       []need
+	spare       int
+	tickets     *permit.Tickets
+	joinCounts  joinCounts
+	lines       lineHolders
+	heard       heard
+	retryRate   int              // Asks a second from the queue
+	waiting     waitlist.Figures // on the small picture
+	twoPictures bool
 }
 
 // account is the room of one class.
@@ -50,7 +55,10 @@ type account struct {
 	short, tight, full bool
 	pressedAt          unit.Instant
 	queue              queue
+	listed             int // viewers that wait on the small picture
 }
+
+func (a *account) waiters() int { return a.queue.length() + a.listed }
 
 type need struct {
 	host    netip.Prefix
@@ -68,6 +76,14 @@ func NewGate(now unit.Instant, key ed25519.PrivateKey, upload unit.Rate, values 
 
 // Spare estimates how many more viewers without upload the tree can take, of the class that most are in.
 func (g *Gate) Spare() int { return g.spare }
+
+// Queued returns how many joiners of each class are asking the origin for a place.
+func (g *Gate) Queued() (queued wire.ByClass[int]) {
+	for class := range wire.ReachClassCount {
+		queued[class] = g.classes[class].queue.length()
+	}
+	return queued
+}
 
 // noteNeed holds one more permit for a viewer in need each time that it has to ask again.
 // It reports false for a question that repeats one which has just been answered.
@@ -116,9 +132,11 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 	reserve, most := g.reserve(&t, tree.Fed()), -1
 	proved := g.reserve(&wire.Totals{Size: min(t.Size, uint32(tree.Fed())+g.heard.count()), Widest: t.Widest}, tree.Fed())
 	g.wanted, g.Tight, p.Short, p.Full, p.Scarce, p.Audience = 0, 0, 0, 0, 0, t.Size
+	g.Surplus, g.Enough = 0, 0
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
+		a.listed = int(g.waiting[class].Count)
 		share := math.Sqrt(min(1, float64(totals.Viewers)/float64(max(1, t.Size))))
 		// A server's children need more room than permits can bring here, so half the room that stays below counts towards theirs.
 		forServer := int(min(reserve, float64(max(t.Widest, tuning.ProbedSlots)-tuning.ProbedSlots)) * share)
@@ -133,15 +151,15 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 				a.held += n.held
 			}
 		}
-		if people := int(totals.Viewers) + a.queue.length(); people > most {
+		if people := int(totals.Viewers) + a.waiters(); people > most {
 			most, g.spare = people, max(0, int(totals.Room)-tree.Pool.Doubted(class)-a.held-below)
 		}
-		if totals.Viewers == 0 && now >= a.askedUntil {
+		if totals.Viewers == 0 && a.listed == 0 && now >= a.askedUntil {
 			a.short, a.tight, a.full = false, false, false
 			continue
 		}
 		g.wanted |= class.Set()
-		low := 2*a.held - (forServer - below) + tuning.ShortMargin
+		low := 2*a.held - (forServer - below) + tuning.ShortMargin + a.listed
 		if a.queue.all.crowded > 0 { // unless the class stays short, entry peers would give them the room that is kept for other hosts
 			low += a.queue.kept()
 		}
@@ -152,8 +170,15 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		if a.full = a.short && (stock[class] <= few || a.full && stock[class] <= few*3/2); a.full {
 			p.Full |= class.Set()
 		}
-		if a.short && stock[class] <= a.held+a.queue.length()+tuning.ShortMargin/2 || totals.Room < min(totals.Viewers, t.Size)/tuning.ViewersPerFreeSlot {
+		if a.short && stock[class] <= a.held+a.waiters()+tuning.ShortMargin/2 || totals.Room < min(totals.Viewers, t.Size)/tuning.ViewersPerFreeSlot {
 			p.Scarce |= class.Set()
+		}
+		beyond := int(totals.Free) - tree.Pool.Doubted(class) - a.held - tuning.SurplusMargin
+		if g.twoPictures && beyond > 0 {
+			g.Surplus |= class.Set()
+		}
+		if g.twoPictures && beyond > a.listed {
+			g.Enough |= class.Set()
 		}
 		if a.tight {
 			g.Tight |= class.Set()
@@ -168,7 +193,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 func (a *account) judge(now unit.Instant, stock, low int, starved bool, t *wire.ClassTotals) {
 	supply := max(stock, int(t.Room)/tuning.RoomPerPermit)
 	a.short = supply <= low || a.short && supply <= low*3/2
-	fill := float64(int(t.Fed)+a.queue.length()) / float64(max(t.Usual, 1))
+	fill := float64(int(t.Fed)+a.waiters()) / float64(max(t.Usual, 1))
 	if fill > tuning.EasyFill || starved {
 		a.pressedAt = now
 	}
@@ -236,7 +261,29 @@ func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (close
 		}
 	}
 	spare -= others
+	if j.waited < g.waiting[j.class].Longest {
+		spare -= g.classes[j.class].listed
+	}
 	return closed, g.classes[j.class].queue.admits(now, j, spare)
+}
+
+// closedToWaiters returns the classes that have no permit to spare for a viewer that has waited so long on the small picture.
+// Joiners that have been asking for longer have their turn first.
+func (g *Gate) closedToWaiters(now unit.Instant, stock wire.ByClass[int], waited time.Duration) (closed wire.ReachClasses) {
+	for class := range g.wanted.All {
+		a := &g.classes[class]
+		held := a.held
+		if waited >= tuning.HearsayHolds {
+			held -= a.hearsay
+		}
+		if a.queue.longest(now) > waited {
+			held += min(a.queue.all.others, frontSize)
+		}
+		if stock[class] <= held {
+			closed |= class.Set()
+		}
+	}
+	return closed
 }
 
 // answered records what a joiner was given, and queues it if that is nothing.

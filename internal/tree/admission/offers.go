@@ -22,7 +22,7 @@ func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
 	if len(offers) == 0 && q.Gate == nil { // Most permits that were passed on go unused while the class is not short.
 		return q.take(nil, closed, true)
 	}
-	if full := q.Node.Position.Short & q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !full.Has(q.class) {
+	if full := q.Node.Closed() & q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !full.Has(q.class) {
 		offers = q.take(offers, closed|full, false)
 	}
 	return offers

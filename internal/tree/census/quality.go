@@ -42,6 +42,13 @@ type Quality struct {
 	MeanLag, MaxLag time.Duration
 }
 
+// AddQueue adds the seconds of others, who spent them all waiting for this picture.
+func (q *Quality) AddQueue(others Quality) {
+	queued := func(s Seconds) Seconds { return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed} }
+	q.Recent.add(queued(others.Recent))
+	q.Total.add(queued(others.Total))
+}
+
 // ledger holds the seconds for which no more counts can come.
 type ledger struct {
 	next   uint32                  // the first second that is still open

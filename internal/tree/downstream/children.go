@@ -17,6 +17,7 @@ import (
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
+	"umbra/internal/tree/waitlist"
 	"umbra/internal/tuning"
 )
 
@@ -26,7 +27,8 @@ type child struct {
 	link    *link
 	seat    uint16 // its number among its siblings, for routes
 	rank    wire.Rank
-	summary *wire.Summary // nil until it has settled here
+	summary *wire.Summary    // nil until it has settled here
+	waiters *waitlist.Branch // nil until it has told of any
 
 	// The sender's state.
 	out      lane.Sender

@@ -16,7 +16,7 @@ import (
 // classes that are short of room, and does not use up a relay while the asker's class is short.
 func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Want) []wire.Offer {
 	w.Spared, w.Except = st.node.Bulletins.Newest.Tight|st.node.Position.Scarce, offers
-	if !w.First && st.node.Position.MostDemand() > 2*tuning.UrgentDemand { // a rush would use up the open relays before the bulletin could say so
+	if st.node.Small() || !w.First && st.node.Position.MostDemand() > 2*tuning.UrgentDemand { // a rush would use up the open relays before the bulletin could say so
 		w.Spared |= wire.StrictIPv4.Set()
 	}
 	w.Evenly = st.node.Position.Short&^w.Closed != 0 && !w.First
@@ -31,7 +31,7 @@ func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Wa
 func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, m *wire.Attach) (offers []wire.Offer) {
 	w := permit.Want{Asker: asker, First: m.Intent != wire.Join || m.Rank.Slots > 0}
 	if !w.First {
-		w.Closed = st.node.Position.Short
+		w.Closed = st.node.Closed()
 	}
 	if m.Rank.Size <= 1 && (m.Intent != wire.Join || m.Permit != wire.Permit{}) {
 		offers = st.TakePermit(now, []wire.Offer{{Contact: wire.Contact{ID: st.node.ID}}}, w)[1:]

@@ -13,6 +13,7 @@ import (
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
+	"umbra/internal/tree/waitlist"
 	"umbra/internal/tuning"
 )
 
@@ -24,6 +25,8 @@ type Subtree struct {
 	node     *local.Node
 	source   Source
 	children *Children
+	twin     *Subtree // in the other picture's tree, or nil
+	ownWait  waitlist.Branch
 
 	totals  wire.Totals
 	matcher promotion.Matcher
@@ -79,6 +82,7 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 		before = ch.summary.Safe
 	}
 	ch.summary, ch.rank = s, s.Rank
+	ch.noteWaiters(now, s)
 	nat.Describe(&ch.link.Peer.Contact, s.Self.Contact)
 	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint16(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
 	if st.children.distrusted.Has(ch.id()) {
@@ -222,7 +226,7 @@ func (st *Subtree) RoundLength() time.Duration {
 
 // Summary returns what to tell the parent. The permits in it are no longer this node's to hand out.
 func (st *Subtree) Summary(now unit.Instant, rank wire.Rank) *wire.Summary {
-	s := &wire.Summary{Totals: st.totals, Rank: rank, Self: st.SelfOffer(now)}
+	s := &wire.Summary{Totals: st.totals, Rank: rank, Self: st.SelfOffer(now), Waiting: st.waitingToTell(now)}
 	s.Places, s.Climbers = st.matcher.Unmatched()
 	for ch := range st.children.fromRandom() {
 		switch below := ch.summary; {

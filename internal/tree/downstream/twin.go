@@ -9,10 +9,11 @@ import (
 func (d *Downstream) Pair(other *Downstream) {
 	d.twin, d.sender.twin = other, &other.sender
 	other.twin, other.sender.twin = d, &d.sender
+	d.Subtree.twin, other.Subtree.twin = &other.Subtree, &d.Subtree
 }
 
 // Unpair undoes Pair, once d has no children.
-func (d *Downstream) Unpair() { d.twin.twin, d.twin.sender.twin = nil, nil }
+func (d *Downstream) Unpair() { d.twin.twin, d.twin.sender.twin, d.twin.Subtree.twin = nil, nil, nil }
 
 // Feeds reports whether the node or its twin has children.
 func (d *Downstream) Feeds() bool {

@@ -75,3 +75,6 @@ func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
 	p.Outside.Add(now, m.Outside)
 	return news
 }
+
+// Closed returns the classes whose permits only the origin gives to a joiner that brings no room.
+func (n *Node) Closed() wire.ReachClasses { return n.Position.Short &^ n.Bulletins.Newest.Enough }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
@@ -37,6 +38,7 @@ type batch struct {
 	listedAbove   bool         // the parent holds an earlier batch of this relay's
 	lent          bool         // those that were passed went to another entry peer, and not to the parent
 	borrowed      bool         // it came from another entry peer, and goes no further
+	lapses        uint8        // how many times in a row permits were handed out, and nobody came
 	doubted       bool         // the relay is a suspect
 }
 
@@ -82,6 +84,7 @@ func (p *Pool) add(now unit.Instant, b batch, limit int) {
 			arrived := max(0, int(old.Free)-int(o.Free))
 			b.given, b.arriveBy = uint16(max(0, int(old.given)-arrived)), old.arriveBy // the rest are still on their way
 		}
+		b.lapses = old.lapsesBefore(&b)
 		p.batches = slices.Delete(p.batches, i, i+1)
 	}
 	if o.Free > 0 || b.listedAbove {
@@ -89,6 +92,17 @@ func (p *Pool) add(now unit.Instant, b batch, limit int) {
 		p.batches = slices.Insert(p.batches, at, b)
 		p.batches = p.batches[:min(len(p.batches), limit)]
 	}
+}
+
+// lapsesBefore returns the lapses of the batch that replaces b.
+func (b *batch) lapsesBefore(next *batch) uint8 {
+	switch {
+	case next.Free < b.Free:
+		return 0
+	case b.given > 0 && next.given == 0:
+		return min(b.lapses+1, tuning.LapsesToLot)
+	}
+	return b.lapses
 }
 
 // Expire forgets the batches that are too old to hand out.
@@ -185,9 +199,8 @@ type Want struct {
 	Except []wire.Offer
 }
 
-// Take hands out one permit, or one batch.
-func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
-	var best *batch
+// choose returns the batch that suits a want best, of those that match, or nil.
+func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 	bestCost := 0
 	for i := range p.batches {
 		b := &p.batches[i]
@@ -205,22 +218,45 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 		if w.Evenly {
 			cost -= left
 		}
-		if (best == nil || cost < bestCost) && b.ID != w.Asker.ID && nat.Compatible(w.Asker, &b.Contact) && !Lists(w.Except, b.ID) {
+		if (best == nil || cost < bestCost) && match(b) {
 			best, bestCost = b, cost
 		}
 	}
+	return best
+}
+
+// Take hands out one permit, or one batch.
+func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
+	best := p.choose(w, func(b *batch) bool {
+		return b.ID != w.Asker.ID && nat.Compatible(w.Asker, &b.Contact) && !Lists(w.Except, b.ID)
+	})
 	if best == nil {
 		return wire.Offer{}, false
 	}
-	o := best.aged(now)
 	if w.Batch {
+		o := best.aged(now)
 		o.Free = uint16(min(best.own(), handful))
 		best.passed, best.lent = o.Free, true
 		return o, true
 	}
-	best.given, best.arriveBy = best.given+1, now.Add(tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact))
-	o.Permit = Single(best.Permit, best.Free-best.given)
-	return o, true
+	return best.give(now, tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact)), true
+}
+
+// TakeOpening hands out one permit for a viewer of which only the class is known, so w has no asker.
+func (p *Pool) TakeOpening(now unit.Instant, class wire.ReachClass, w Want) (wire.Opening, bool) {
+	best := p.choose(w, func(b *batch) bool { return b.serves.Has(class) })
+	if best == nil {
+		return wire.Opening{}, false
+	}
+	return wire.Opening{Offer: best.give(now, tuning.OpeningTime), For: class, ByLot: best.lapses >= tuning.LapsesToLot}, true
+}
+
+// give hands out one of the permits, to a viewer that takes so long to use it.
+func (b *batch) give(now unit.Instant, takes time.Duration) wire.Offer {
+	b.given, b.arriveBy = b.given+1, now.Add(takes)
+	o := b.aged(now)
+	o.Permit = Single(b.Permit, b.Free-b.given)
+	return o
 }
 
 // Random returns one of the relays, without a permit.

@@ -57,6 +57,10 @@ type asker struct {
 	brought       bool           // its last question for a place said that it brings room
 	wasOpen       bool           // and that anyone can reach it
 
+	toldOfSmall bool           // an answer has said that there is a small picture
+	smallAt     netip.AddrPort // the last entry peer that said that it is in that picture's tree
+	spread      bool           // the question to the origin has been put off once
+
 	// From the last answer.
 	answered, queued bool
 	rtt, wait        time.Duration
@@ -174,7 +178,7 @@ func (a *asker) slotsKnown(now unit.Instant) {
 }
 
 func (a *asker) skipQueue(now unit.Instant) {
-	a.origin, a.entry, a.referrals = turn{}, turn{}, 0
+	a.origin, a.entry, a.referrals, a.spread = turn{}, turn{}, 0, false
 	a.askSoon(now)
 }
 
@@ -194,7 +198,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	n := a.u.node
 	purpose, wanted := a.purpose()
 	if !wanted {
-		a.origin, a.entry, a.firstOpen, a.referrals = turn{}, turn{}, 0, 0
+		a.origin, a.entry, a.firstOpen, a.referrals, a.spread = turn{}, turn{}, 0, 0, false
 		return unit.Never
 	}
 	if len(a.entries) == 0 {
@@ -202,6 +206,11 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	} else if a.entry.due != 0 && now >= a.entry.due {
 		a.entry.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.entry.backoff.Next(n.Rand, tuning.FirstRetry, a.patientRetry(now, tuning.FirstRetry)))
 		a.send(now, question{to: a.nextEntry(), purpose: purpose})
+	}
+	// With a small picture, entry peers have all that a joiner needs, and a large crowd leaves it to them for longer.
+	if a.origin.due != 0 && now >= a.origin.due && purpose == wire.ToJoin && a.toldOfSmall && len(a.entries) > 0 && !a.spread {
+		at := now.Add(min(a.crowdDelay(), tuning.LastRetry))
+		a.origin, a.spread = turn{due: at, notBefore: at}, true
 	}
 	if a.origin.due != 0 && now >= a.origin.due {
 		a.askOrigin(now, purpose)
@@ -237,12 +246,30 @@ func (a *asker) askOrigin(now unit.Instant, purpose wire.Purpose) {
 	a.send(now, question{to: a.originAddr(), purpose: purpose, toOrigin: true, target: a.target})
 }
 
+// bringing returns the slots that the node says that it brings.
+func (a *asker) bringing(now unit.Instant) int {
+	n := a.u.node
+	return a.u.claim.reported(now, n.Allowed(max(a.expectedSlots, n.SafeSlots())))
+}
+
+// followTwin has a new node in the small picture's tree first ask a peer that the full one has a way to. Its other entry peers come last.
+func (a *asker) followTwin(full *asker) {
+	for _, entry := range full.entries {
+		if !slices.Contains(a.entries, entry) {
+			a.entries = append(a.entries, entry)
+		}
+	}
+	if full.smallAt.IsValid() {
+		a.putFirst(full.smallAt)
+	}
+}
+
 func (a *asker) send(now unit.Instant, q question) {
 	u, n := a.u, a.u.node
 	q.nonce, q.at = n.Rand.Uint64(), now
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: q.nonce, Purpose: q.purpose, Self: n.Conns.NAT.Self(), WantsTime: u.timekeeper.asking(now, q.nonce),
-		Slots: uint16(u.claim.reported(now, n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
+		Slots: uint16(a.bringing(now)),
 	}
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
 	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
@@ -331,6 +358,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		a.answeredFrom, a.answeredAt = q.to, now
 		u.counter.onWelcome(m)
 	}
+	a.toldOfSmall = m.Small != wire.NoSmall || a.toldOfSmall && m.Verdict == wire.Referred
+	if m.Small == wire.SmallHere && m.Verdict != wire.Referred && !q.toOrigin {
+		a.smallAt = q.to
+	}
 	if u.Notes != nil {
 		u.Notes.Learn(q.to, q.toOrigin, m)
 	}
@@ -359,9 +390,23 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 			a.putFirst(q.to)
 		}
 		u.finder.takeOffers(m.Offers)
+	case m.Verdict == wire.Queued && m.Small != wire.NoSmall && !n.Small() && !a.queued && !a.brought:
+		a.sentToSmall(now, q, m)
 	default:
 		a.turnedAway(now, q, m, named, compared)
 	}
+}
+
+// sentToSmall handles the answer that first tells a joiner to wait on the small picture. It asks nobody else while it starts to join that.
+// If it then finds that it brings room, it comes back to the same peer, to which a browser still has a connection.
+func (a *asker) sentToSmall(now unit.Instant, q question, m *wire.Welcome) {
+	a.queued, a.partners, a.ticket, a.u.player.Waiting = true, m.Offers, cmp.Or(m.Ticket, a.ticket), playout.Queued
+	a.origin = turn{notBefore: now.Add(tuning.EntriesFirst)}
+	a.entry = a.origin
+	if !q.toOrigin {
+		a.putFirst(q.to)
+	}
+	a.u.assistant.keep(now)
 }
 
 // pause ends the turn of the peer that has answered.
@@ -398,7 +443,7 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 	}
 	if m.Verdict == wire.Queued && q.toOrigin {
 		a.u.player.Waiting, a.wait = playout.Queued, m.Wait
-		if m.Retry < tuning.EntriesFirst && compared && m.Bulletin != nil && m.Bulletin.Short != 0 {
+		if m.Retry < tuning.EntriesFirst && compared && m.Bulletin != nil && m.Bulletin.Short != 0 && m.Small == wire.NoSmall {
 			a.entries = a.entries[:0]
 		}
 	}

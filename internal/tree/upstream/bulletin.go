@@ -44,7 +44,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
 	}
-	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended || b.Signed.Late != before.Late || b.Signed.Refused() != before.Refused())
+	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Enough != before.Enough || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended || b.Signed.Late != before.Late || b.Signed.Refused() != before.Refused())
 }
 
 // followBulletin acts on the newest bulletin.

@@ -32,9 +32,9 @@ type counter struct {
 }
 
 // self returns the viewer's own part of the count.
-func (c *counter) self() (p wire.People) {
+func (c *counter) self(now unit.Instant) (p wire.People) {
 	u := c.u
-	if !c.person || u.node.Quitting {
+	if !c.person || u.node.Quitting || !c.speaks(now) {
 		return p
 	}
 	switch u.player.State() {
@@ -48,9 +48,17 @@ func (c *counter) self() (p wire.People) {
 	return p
 }
 
+// speaks reports whether this node counts the person. Only one of a process's two does.
+func (c *counter) speaks(now unit.Instant) bool {
+	if c.u.node.Small() {
+		return c.u.twin.countsInSmall(now)
+	}
+	return !c.u.countsInSmall(now)
+}
+
 // countSelf adds the viewer, and how its picture is, to the second that has begun.
 func (c *counter) countSelf(now, origin unit.Instant) {
-	self, player := c.self(), c.u.player
+	self, player := c.self(now), c.u.player
 	var picture wire.Picture
 	if lost := c.losses.Read(now, player); self.Watching+self.Behind > 0 {
 		lag := player.Lag(now)
@@ -91,7 +99,7 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
 	if origin := u.player.Clock.Reached(now); c.relay.Due(origin) {
 		c.countSelf(now, origin)
-	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 && now.Sub(u.asker.born) > tuning.QueuedAfter {
+	} else if origin == 0 && c.waitingSince == 0 && c.self(now).Queued > 0 && now.Sub(u.asker.born) > tuning.QueuedAfter {
 		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
 	}
 	if c.cutOff() {

@@ -32,6 +32,7 @@ type Upstream struct {
 	down     *downstream.Downstream
 	player   *playout.Player
 	verifier chunk.Verifier
+	twin     *Upstream // the last that was paired with this one
 
 	parent     parent
 	line       line
@@ -53,6 +54,7 @@ type Upstream struct {
 	dualStack  dualStack
 	witness    witness
 	news       news
+	standing   standing
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -69,6 +71,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.timekeeper = timekeeper{u: u}
 	u.dualStack = dualStack{u: u}
 	u.news = news{u: u}
+	u.standing = standing{u: u}
 	u.claim = claim{u: u, trustedSince: now}
 	u.trial = trial{u: u}
 	u.lateness = lateness{u: u}
@@ -144,6 +147,8 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		u.finder.onLeave(now, l, m)
 	case *wire.Advice:
 		u.finder.onAdvice(now, l, m)
+	case *wire.Openings:
+		u.onOpenings(now, l, m)
 	case *wire.Probe:
 		if l == u.parent.link {
 			u.down.TimeProbe(now, c, m)

@@ -69,7 +69,7 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	if u.Notes == nil {
 		return unit.Never
 	}
-	return u.Notes.Advance(now, u.parent.link == nil && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.player.State() == playout.Behind))
+	return u.Notes.Advance(now, u.parent.link == nil && !u.standing.listed(now) && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.player.State() == playout.Behind))
 }
 
 // Backdate says how long the user had waited before the node started.
