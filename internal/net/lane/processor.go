@@ -12,6 +12,8 @@ const (
 	fullAt = 0.5
 	// It lets children go only when it is busy for more than overloadedAt, and it or they are falling behind.
 	overloadedAt = 0.8
+	// While it is behind, it sends no more than takes pacedAt of its time. The children that it has sent away come last, so they go without.
+	pacedAt = 0.9
 	// Below tellingAt, the peer's fixed costs hide what a child costs.
 	tellingAt = 0.2
 	// loadMemory is about the time over which the load is averaged.
@@ -36,6 +38,7 @@ type processor struct {
 	sent         float64   // average bits a second
 	sentBytes    int       // since the last Work
 	most         unit.Rate // zero while no limit shows
+	pace         unit.Rate // the most to send; zero unless the peer is overloaded
 }
 
 // Worked lowers the capacity to what the processor can send, or lets it rise again.
@@ -45,7 +48,7 @@ func (u *Uplink) Worked(w Work) {
 	p.busy += fresh * (w.Busy.Seconds()/w.Span.Seconds() - p.busy)
 	p.booked += fresh * (float64(w.Booked) - p.booked)
 	p.sent += fresh * (float64(unit.RateOf(p.sentBytes, w.Span)) - p.sent)
-	p.sentBytes = 0
+	p.sentBytes, p.pace = 0, 0
 	if p.busy < tellingAt {
 		p.most = 0
 		return
@@ -60,6 +63,9 @@ func (u *Uplink) Worked(w Work) {
 		kept = min(kept, flatOut.Times(overloadedAt))
 	}
 	p.most = max(kept, flatOut.Times(fullAt), w.Least)
+	if p.busy > overloadedAt && (u.Starved || w.Late) {
+		p.pace = max(p.most, flatOut.Times(pacedAt))
+	}
 }
 
 func (p *processor) capped(r unit.Rate) unit.Rate {

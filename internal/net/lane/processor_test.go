@@ -1,12 +1,10 @@
 package lane
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
 )
 
 // server is a relay on a fast line, with an endless queue.
@@ -85,9 +83,8 @@ func TestAnOverloadedPeerSendsNoMoreThanItHasTimeFor(t *testing.T) {
 		u.Worked(Work{Busy: span, Span: span, Booked: booked, Late: true})
 	}
 	u.Charge(start, booked.Bytes(time.Second))
-	var seen error
-	if took := u.ReadyAt(start).Sub(start); took < time.Second {
-		seen = fmt.Errorf("it plans with %v, and lets a second of %v go out in %v", u.Capacity(), booked, took)
+	took := u.ReadyAt(start).Sub(start)
+	if took < time.Second {
+		t.Errorf("it plans with %v, and lets a second of %v go out in %v", u.Capacity(), booked, took)
 	}
-	knownbug.Open(t, "If a relay loses much of its processor time and its viewers find no other room, all of them lose seconds.", seen)
 }

@@ -189,6 +189,9 @@ func (u *Uplink) Charge(now unit.Instant, bytes int) {
 	if r == 0 { // the capacity is not known
 		r = u.Limit
 	}
+	if u.processor.pace != 0 {
+		r = min(r, u.processor.pace)
+	}
 	if r > 0 {
 		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes)
 	}
