@@ -110,7 +110,9 @@ func (b *bid) hasSlot() bool {
 		return free && (b.Rank.Slots > 0 || !needed && !b.catchingUp(now)) && n.Permits.Redeem(now, b.Permit)
 	case b.Intent == wire.Climb:
 		return free && b.deprived() == 0
-	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)) || b.Lead == 0 && !b.backlogged(now):
+	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)):
+		return n.MostKept()-n.Account.Booked() > min(1, len(b.promises))
+	case b.Lead == 0 && !b.backlogged(now):
 		return b.room() > min(1, len(b.promises))
 	case b.Intent >= wire.Rescue:
 		return b.unused(now) > 0 && b.Len() <= n.SafeSlots()

@@ -92,8 +92,19 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		mv.moveOne(now)
+		for range mv.movesDue() {
+			mv.moveOne(now)
+		}
 	}
+}
+
+// movesDue returns how many of the children beyond the slots are asked to move together. A server may owe the small picture hundreds of slots.
+func (mv *mover) movesDue() int {
+	const turns = 3
+	if mv.node.Twin == nil {
+		return 1
+	}
+	return 1 + (mv.children.Staying()-mv.node.Slots())/turns
 }
 
 // moveOne asks a child to move, if a place is known for it.

@@ -73,7 +73,7 @@ func (cs *Children) unused(now unit.Instant) int {
 }
 
 // room returns the slots that an orphan may have.
-func (cs *Children) room() int { return cs.node.MostKept() - cs.node.Account.Booked() }
+func (cs *Children) room() int { return cs.node.ForOrphans() - cs.node.Account.Booked() }
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {

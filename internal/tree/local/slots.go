@@ -82,6 +82,15 @@ func (n *Node) MostKept() int {
 	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.safeCost()))
 }
 
+// ForOrphans returns how many children the node has before it refuses an orphan that is not yet in need. An open host does not offer
+// the full picture's orphans the slots that it keeps, because they have others to turn to, and those for whom it keeps them have not.
+func (n *Node) ForOrphans() int {
+	if n.Twin != nil && !n.Small() && n.Conns.NAT.Open() {
+		return n.SafeSlots()
+	}
+	return n.MostKept()
+}
+
 // MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
 	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.Tuning.FullCost))

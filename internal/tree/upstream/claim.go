@@ -55,6 +55,9 @@ func (c *claim) age(now unit.Instant) time.Duration {
 func (c *claim) rank(now unit.Instant) wire.Rank {
 	n := c.u.node
 	slots := n.Slots()
+	if n.Twin != nil { // slots that are now the other picture's count for as long as children hold them
+		slots = max(slots, min(n.Account.Counted(), n.SafeSlots()))
+	}
 	if c.u.parent.last.ID.IsZero() {
 		slots = c.reported(now, n.SafeSlots()) // a joiner's rank matters only when room is short
 	}

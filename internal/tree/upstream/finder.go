@@ -109,6 +109,9 @@ func (f *finder) onAdvice(now unit.Instant, l *link, m *wire.Advice) {
 // makeRoom moves to a free slot nearby that no scarce class can use, if such a class could use the node's own.
 func (f *finder) makeRoom(now unit.Instant) {
 	u, n, scarce := f.u, f.u.node, f.u.node.Position.Scarce
+	if n.Small() { // those whom few relays can feed have no other picture to turn to
+		scarce &^= wire.OverIPv4.Set() | wire.OpenIPv4.Set()
+	}
 	// The origin is reached at each of the link's addresses, so every class could use a slot there.
 	if scarce == 0 || u.parent.link == nil || u.claim.newcomer() || n.Position.Depth() > 1 && scarce&nat.ServedBy(&u.parent.link.Peer.Contact) == 0 {
 		f.roomAt = 0
