@@ -52,6 +52,7 @@ type Lease struct {
 	since      unit.Instant
 	terms      Terms
 	fitted     int          // the leases of its cost that the budget held at the grant
+	intrudes   bool         // the child climbed for a place that did not come free. Whatever its size, it is the one to go.
 	searchedAt unit.Instant // when a search last had its full time, or zero
 
 	// While one child takes another's place, the two share it, and the second feed is on the overdraft.
@@ -122,6 +123,8 @@ func (l *Lease) Rerank(size, slots int, age time.Duration, roomFailed bool) {
 	r, won := &l.rank, l.terms != InBudget && l.rank.Claim != Joining
 	r.Size, r.Slots, r.Age = size, slots, age
 	switch {
+	case l.intrudes:
+		r.Size = 1
 	case won && roomFailed:
 		r.Claim, r.Size = Owed, 1 // those who still hang below it get nothing from it
 	case won && r.Claim == Owed, r.Claim == BringsRoom && slots == 0:
@@ -178,8 +181,12 @@ func (l *Lease) Release() {
 		return
 	}
 	l.predecessor, p.successor = nil, nil
-	if !p.MustGo() {
-		p.Keep()
+	if p.MustGo() {
+		return
+	}
+	p.Keep()
+	if l.terms == Exchanging {
+		l.intrudes, l.rank.Claim, l.rank.Size = true, Owed, 1
 	}
 }
 

@@ -73,8 +73,8 @@ func (b *Ledger) Settle(now unit.Instant) {
 // review ends the invitations and searches that have had their time, and the loans that are no longer needed.
 func (b *Ledger) review(now unit.Instant) {
 	for _, l := range b.leases {
-		if l.rank.Claim == Borrowed && l.account.leases <= l.account.Slots {
-			l.rank.Claim = Plain
+		if (l.rank.Claim == Borrowed || l.intrudes) && l.account.leases <= l.account.Slots {
+			l.rank.Claim, l.intrudes = Plain, false
 		}
 		if l.state == Pressed && l.Left(now) <= 0 {
 			l.searchedAt = now

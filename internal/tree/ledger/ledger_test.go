@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tuning"
-	"umbra/lab/knownbug"
 )
 
 const start = unit.Instant(time.Hour)
@@ -124,11 +122,7 @@ func TestAClimberThatDoesNotGoBackEvictsNobody(t *testing.T) {
 	for second := range 10 {
 		b.Settle(start.Add(time.Duration(second) * time.Second))
 	}
-	var seen error
-	if holder.State() == Evicted {
-		seen = errors.New("the holder is evicted, though no upload has gone")
-	}
-	knownbug.Open(t, "A peer that climbs into a viewer's place and does not go back can have that viewer cut off, if it claims a larger branch.", seen)
+	expect(t, []*Lease{holder, climber}, Held, Evicted)
 }
 
 func TestTwoNodesDrawOnOneBudgetAtTheirOwnCosts(t *testing.T) {
