@@ -32,7 +32,7 @@ type Reserve struct {
 	Values *tuning.Values
 
 	classes    [wire.ReachClassCount]class
-	remainders bool
+	remainders remainders
 }
 
 // Tree is one picture's tree, as its root counts it.
@@ -69,6 +69,7 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 		wanted[c] = r.wanted(since, c, full, small)
 		supply[c] = float64(f.Fed+f.Free)*perWhole + float64(s.Fed+s.Free)
 	}
+	largest := full.largestClass()
 	for c := range wire.ReachClassCount {
 		lacking := -float64(small.Classes[c].Free)
 		for other := range wire.ReachClassCount {
@@ -79,11 +80,14 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 		if lacking < 0 { // a whole slot is given back only if the rest is enough
 			lacking = min(0, lacking+perWhole)
 		}
-		kept.SetShare(c, r.classes[c].steer(since, lacking/max(supply[c], 1)))
+		lacking /= max(supply[c], 1)
+		share := r.classes[c].steer(since, lacking)
+		kept.SetShare(c, share)
+		if c == largest {
+			r.remainders.steer(since, &full.Classes[c], share, lacking)
+		}
 	}
-	if r.needsRemainders(full) {
-		kept.Remainder = smallSlot.Times(r.Values.LeastRemainder)
-	}
+	kept.Remainder = smallSlot.Times(r.remainders.least(r.Values.LeastRemainder, perWhole))
 	return kept
 }
 
@@ -112,15 +116,12 @@ func (c *class) steer(since time.Duration, lacking float64) float64 {
 	return share
 }
 
-// needsRemainders reports whether whole slots are scarce for the class that most are in. Until then, a few relays' whole slots carry the
-// small picture at no cost to anyone, while remainders would have most of the audience download it.
-func (r *Reserve) needsRemainders(full *Tree) bool {
-	var most wire.ClassTotals
-	for _, c := range full.Classes {
-		if c.Viewers > most.Viewers {
-			most = c
+// largestClass returns the class that most of the tree's viewers are in.
+func (t *Tree) largestClass() (largest wire.ReachClass) {
+	for c := range wire.ReachClassCount {
+		if t.Classes[c].Viewers > t.Classes[largest].Viewers {
+			largest = c
 		}
 	}
-	r.remainders = most.Room < most.Fed/3 || r.remainders && most.Room < most.Fed
-	return r.remainders
+	return largest
 }
