@@ -45,17 +45,25 @@ func (fs findings) write(out io.Writer, replay string, most uint) {
 }
 
 // scheduleFlag chooses among the families of random schedules.
-type scheduleFlag struct{ lines, backup bool }
+type scheduleFlag struct{ lines, backup, small bool }
 
 func addScheduleFlag(cmd *cobra.Command) *scheduleFlag {
 	f := new(scheduleFlag)
 	cmd.Flags().BoolVar(&f.lines, "lines", false, "use the schedules with shortages and home lines, where no admitted viewer may lose a chunk to a joiner")
 	cmd.Flags().BoolVar(&f.backup, "backup", false, "use the schedules with two origins, which are parted, frozen and restarted in any order")
+	cmd.Flags().BoolVar(&f.small, "small", false, "add the small picture, and phones that need it; --small=false plays the full picture alone")
 	cmd.MarkFlagsMutuallyExclusive("lines", "backup")
 	return f
 }
 
 func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
+	if f.small {
+		return scenario.WithSmall(f.generateFull(seed))
+	}
+	return f.generateFull(seed)
+}
+
+func (f *scheduleFlag) generateFull(seed uint64) *scenario.Scenario {
 	if f.lines {
 		return scenario.RandomLines(seed)
 	} else if f.backup {
@@ -68,12 +76,16 @@ func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
 }
 
 func (f *scheduleFlag) replayCommand() string {
-	if f.lines {
-		return "umbra-lab replay --lines"
-	} else if f.backup {
-		return "umbra-lab replay --backup"
+	command := "umbra-lab replay"
+	if !f.small {
+		command += " --small=false"
 	}
-	return "umbra-lab replay"
+	if f.lines {
+		return command + " --lines"
+	} else if f.backup {
+		return command + " --backup"
+	}
+	return command
 }
 
 func newRandomCommand() *cobra.Command {

@@ -19,6 +19,8 @@ const (
 	SawRefusals              // the process's own count of refusals so far: Size
 	SawExit                  // the process ended by itself; State says how
 	SawViolation             // the process broke a Rule of package invariant; State says how
+	SawRoom                  // from now on the process has Size free slots
+	SawEviction              // it sent a Child away for an orphan
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -30,13 +32,14 @@ type Observation struct {
 	Kind    Kind
 	Proc    ProcID
 	At      time.Duration
-	Picture chunk.Picture // of a state, a gap, a chunk or a parent
+	Picture chunk.Picture // of all but refusals and an exit
 	State   string
 	Rule    string
 	Seq, To uint64
 	Size    int
 	Index   int // which of the source's chunks of that picture the bytes equal, or NotSource
 	Parent  ProcID
+	Child   ProcID
 }
 
 // The states of /played that the checker tells apart.
@@ -55,14 +58,12 @@ const maxPerProcess = 4
 
 // record is what was seen of one process.
 type record struct {
-	track              // of the full picture
-	small       *track // nil if nothing was seen of it
-	screen      screen
-	readings    []reading // of an origin's figures
-	refusals    int
-	misreported int           // seconds on end in which too little came from the named parent
-	judgedAt    time.Duration // the end of the last second in which its stream was judged
-	played      int64         // bytes, from measure_from_s
+	track           // of the full picture
+	small    *track // nil if nothing was seen of it
+	screen   screen
+	readings []reading // of an origin's figures
+	refusals int
+	played   int64 // bytes, from measure_from_s
 }
 
 // track is what was seen of one picture at one process.
@@ -73,6 +74,11 @@ type track struct {
 	firstPlay time.Duration // likewise
 	states    []stateChange
 	parents   []parentChange
+	roomy     spans // when it had a free slot
+	evictions []eviction
+
+	misreported int           // seconds on end in which too little came from the named parent
+	judgedAt    time.Duration // the end of the last second in which its stream was judged
 
 	// lags[i] is the lag of chunk firstIndex+i in ms, rounded up: 0 if it was
 	// not played, and longLag if it is in longLags.
@@ -147,14 +153,18 @@ func (c *Checker) Observe(o Observation) {
 			p.played += int64(o.Size)
 		}
 	case SawParent:
-		if o.Picture == chunk.Full && o.Parent != p.parent() {
-			p.misreported = 0
+		if o.Parent != t.parent() {
+			t.misreported = 0
 		}
 		t.attach(o.At, o.Parent)
 	case SawRefusals:
 		p.refusals = o.Size
 	case SawViolation:
-		p.violate(o.Rule, o.At, "%s", o.State)
+		t.violate(o.Rule, o.At, "%s", o.State)
+	case SawRoom:
+		t.roomy = t.roomy.set(o.At, o.Size > 0)
+	case SawEviction:
+		t.evictions = append(t.evictions, eviction{o.At, o.Child})
 	case SawExit:
 		p.violate(SelfExit, o.At, "%s", o.State)
 	}

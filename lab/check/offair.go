@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"umbra/internal/stream/chunk"
 )
 
 // OffAir is the kind of violation for a second that was played or archived, though the operator had ended the broadcast.
@@ -100,12 +102,12 @@ func (c *Checker) judgeOffAir(viewers []viewer) {
 		}
 		isOff := func(index int) bool { return madeWithin(off, index) }
 		played := map[int]bool{}
-		for _, v := range viewers {
+		for _, v := range inEachPicture(viewers) {
 			for index := v.firstIndex; index < v.nextIndex(); index++ {
 				if !isOff(index) || v.lag(index) == 0 {
 					continue
 				}
-				played[index] = true
+				played[index] = played[index] || v.picture == chunk.Full
 				at := Due(index) + v.lag(index)
 				knew := v.inState(stateEnded).overlaps(span{off.from, min(at, met)})
 				if Due(index) > met+tellWithin || knew && at > met && Due(index+1) < met && !c.playedBefore(index, met) {

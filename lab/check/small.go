@@ -194,3 +194,17 @@ func (lv live) reportPictures(r *report.Report, viewers []viewer) {
 	}
 	r.FirstPictureS, r.SwitchesPerViewerMin = waitOf(waits), ratio(switches, minutes)
 }
+
+// inEachPicture lists the viewers, and then a copy of each that has played the small picture, with that as its only track.
+func inEachPicture(viewers []viewer) []viewer {
+	all := slices.Clone(viewers)
+	for _, v := range viewers {
+		if v.small != nil {
+			small := *v.process
+			small.track, small.small = *v.small, nil
+			v.process = &small
+			all = append(all, v)
+		}
+	}
+	return all
+}

@@ -88,6 +88,17 @@ func TestThePromisesAreCheckedOnTheSmallPicture(t *testing.T) {
 			r.state(p, 42.5, stateLive)
 			r.play(p, 39, 56, 3.5)
 		}},
+		{"a second from off air", OffAir, func(r run) {
+			r.SetEnded(at(30), OriginPeer, true)
+			r.smallState(r.smallWatcher(0, 33), 35, stateEnded)
+		}},
+		{"its last second after the full picture's first", "", func(r run) {
+			p := r.smallWatcher(0, 18)
+			r.state(p, 21, stateLive)
+			r.play(p, 20, 20, 1.1)
+			r.smallChunk(p, 21.2, firstSeq+19, 19)
+			r.play(p, 21, 58, 1.1)
+		}},
 		{"up and down", "", func(r run) { r.playSmall(r.upAndDown(), 40, 58) }},
 		{"a second dropped on the way down", SilentSkip, func(r run) { r.playSmall(r.upAndDown(), 41, 58) }},
 		{"down to a picture that is called live and never comes", SilentBehind, func(r run) { r.upAndDown() }},

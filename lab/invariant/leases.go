@@ -25,6 +25,7 @@ type lease struct {
 	accusedAt  unit.Instant // when one of its own children last said that it was silent
 	size       int          // of its subtree, as the relay believes
 	slots      int          // that the relay had when it took the child
+	upload     unit.Rate    // the highest figure that it has had since
 	settled    bool         // it has sent a summary, so it has chosen this parent
 	trial      bool         // it was taken beyond the slots, for another child's place
 	displaced  bool         // and that child has been told
@@ -122,12 +123,14 @@ func (ls *leases) add(lane wire.ConnID, l *lease) {
 }
 
 // follow forgets the children that have gone without a word, and takes the others' sizes.
-func (ls leases) follow(children []tree.ChildStatus) {
+func (ls leases) follow(s *tree.Status) {
+	children := s.Children
 	sizes := make(map[identity.ID]int, len(children))
 	for i := range children {
 		sizes[children[i].Peer] = children[i].Size
 	}
 	for lane, l := range ls {
+		l.upload = max(l.upload, s.Upload)
 		var listed bool
 		if l.size, listed = sizes[l.peer]; !listed {
 			delete(ls, lane)

@@ -32,7 +32,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
 	case w.leases[lane] == nil:
-		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, joined: m.Intent == wire.Join})
+		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, upload: s.Upload, trial: reply.Swap, joined: m.Intent == wire.Join})
 		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
@@ -40,9 +40,18 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 
 // mostOnCredit returns how many children the relay can have while its leaves give up as much of their rate as they may.
 func (w *Watch) mostOnCredit(now unit.Instant, s *tree.Status) int {
-	leaves := w.leases.count(func(l *lease) bool { return l.size <= 1 && l.alive(now) && !l.urgent(now) })
-	carried := float64(s.Upload) / float64(max(1, s.Rate.Times(w.values.FullCost)))
-	return max(budget(s, w.values.FullCost), int(carried+tuning.MostLent*float64(leaves)))
+	left := *s
+	if t := w.twin; t != nil {
+		load, _ := t.load(now)
+		left.Upload -= t.rate.Times(t.values.FullCost * max(0, float64(load)-t.lent(now)))
+	}
+	carried := float64(left.Upload) / float64(max(1, s.Rate.Times(w.values.FullCost)))
+	return max(budget(&left, w.values.FullCost), int(carried+w.lent(now)))
+}
+
+// lent returns how many slots the relay's leaves may give up between them.
+func (w *Watch) lent(now unit.Instant) float64 {
+	return tuning.MostLent * float64(w.leases.count(func(l *lease) bool { return l.size <= 1 && l.alive(now) && !l.urgent(now) }))
 }
 
 // judgeGrant holds that a relay takes a child only within its budget, on trial for another's place, or on credit if it has lost its parent and the tree is full.
@@ -117,13 +126,15 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 }
 
 // uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
+// Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
-	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots }) > 0
+	alone := w.twin == nil || len(w.twin.leases) == 0
+	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots && (alone || l.upload > s.Upload) }) > 0
 }
 
 // feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.
 func (w *Watch) feedsOrphans() bool {
-	return w.tookOrphan || w.leases.count(func(l *lease) bool { return l.trial && l.joined && l.size > 1 && l.since >= w.fittedAt }) > 0
+	return w.tookOrphan || w.twin != nil && w.twin.tookOrphan || w.leases.count(func(l *lease) bool { return l.trial && l.joined && l.size > 1 && l.since >= w.fittedAt }) > 0
 }
 
 // judgeDismissal holds that a child is sent away before it has a place only in a shortage, that the relay reports that, and that the smallest subtree then goes first.
@@ -138,6 +149,9 @@ func (w *Watch) judgeDismissal(now unit.Instant, s *tree.Status, gone *lease) {
 	case !gone.sentAway:
 		gone.sentAway = true
 		w.shortages++
+		if !w.uploadHasGone(s) {
+			w.evicted = append(w.evicted, gone.peer)
+		}
 	}
 	if s.Counters.Shortages < w.shortages {
 		w.shortages = s.Counters.Shortages

@@ -62,6 +62,10 @@ type Watch struct {
 	shortages   int          // the children that it has sent away
 	quitting    bool
 	breaches    []Breach
+	evicted     []identity.ID
+	room        int
+	twin        *Watch    // of the same process in the other picture's tree, or nil
+	rate        unit.Rate // of its picture
 }
 
 // act is a message by which the node gave, refused or took back a slot.
@@ -75,6 +79,18 @@ func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: uni
 
 // Is says which node is watched. An origin that stands by may hand out its permits before it has sent a summary.
 func (w *Watch) Is(self identity.ID) { w.self = self }
+
+// Pair says that two watched nodes share one upload.
+func (w *Watch) Pair(twin *Watch) { w.twin, twin.twin = twin, w }
+
+// Room returns the free slots that the node has last told its parent of. For a root, it is those that it last had.
+func (w *Watch) Room() int { return w.room }
+
+// TakeEvicted returns the children that were sent away for orphans since the last call. That is right only if they had no other place.
+func (w *Watch) TakeEvicted() (evicted []identity.ID) {
+	evicted, w.evicted = w.evicted, nil
+	return evicted
+}
 
 // Received takes a packet that the node is about to get. What passes inside a building concerns no slot.
 func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
@@ -102,7 +118,7 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case *wire.Report:
 		if m.Summary != nil {
-			w.self = m.Summary.Self.ID
+			w.self, w.room = m.Summary.Self.ID, int(m.Summary.Self.Room)
 			w.issued.addBatches(now, w.self, m.Summary.Free)
 		}
 	case *wire.Welcome:
@@ -148,7 +164,11 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 			w.judgeClose(now, s, a.lane)
 		}
 	}
-	w.leases.follow(s.Children)
+	w.leases.follow(s)
+	w.rate = s.Rate
+	if s.Origin.Run != 0 {
+		w.room = s.SafeSlots - len(s.Children)
+	}
 	var urgent []*lease
 	madeRoom := false
 	for _, a := range w.acts {

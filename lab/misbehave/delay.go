@@ -56,13 +56,13 @@ func (t *timeShift) find(pos chunk.Pos) (int, bool) {
 
 // delay takes a packet that carries time or stream, and reports whether it has dealt with it.
 func (r *Rogue) delay(p *wire.Packet) bool {
-	t := &r.shift
+	t := &r.shifts[p.Picture]
 	switch m := p.Msg.(type) {
 	case *wire.PlainStamp:
 		t.proofs = append(t.proofs, heldProof{t.now.Add(delayBy), *p})
 	case *wire.Stamp:
 		// A lane would discard so old a number, so the proof goes later as a plain datagram.
-		t.proofs = append(t.proofs, heldProof{t.now.Add(delayBy), wire.Packet{Addr: p.Addr, Msg: &wire.PlainStamp{Stamp: *m}}})
+		t.proofs = append(t.proofs, heldProof{t.now.Add(delayBy), wire.Packet{Addr: p.Addr, Picture: p.Picture, Msg: &wire.PlainStamp{Stamp: *m}}})
 		pulse := *p
 		pulse.Msg = &wire.Pulse{}
 		r.Env.Send(&pulse)
@@ -76,7 +76,7 @@ func (r *Rogue) delay(p *wire.Packet) bool {
 
 // relayOld sends the next fragments of the old stream under the numbers of p's. A rogue that has none so old is still prompt.
 func (r *Rogue) relayOld(p *wire.Packet) bool {
-	t := &r.shift
+	t := &r.shifts[p.Picture]
 	c, begun := t.cursors[p.Local]
 	if !begun {
 		old := slices.IndexFunc(t.slices, func(s keptSlice) bool { return t.now.Sub(s.at) < delayBy })
@@ -85,6 +85,12 @@ func (r *Rogue) relayOld(p *wire.Packet) bool {
 		}
 		c.pos = t.slices[old-1].run.Pos
 	}
+	r.relayKept(p, t, c)
+	return true
+}
+
+// relayKept sends the kept fragments from c on, under the numbers of p's.
+func (r *Rogue) relayKept(p *wire.Packet, t *timeShift, c cursor) {
 	for n := range p.Datagrams() {
 		i, _ := t.find(c.pos)
 		if i == len(t.slices) {
@@ -102,17 +108,18 @@ func (r *Rogue) relayOld(p *wire.Packet) bool {
 		}
 	}
 	t.cursors[p.Local] = c
-	return true
 }
 
 // Forget implements tree.Env.
 func (r *Rogue) Forget(lane wire.ConnID) {
-	delete(r.shift.cursors, lane)
+	for i := range r.shifts {
+		delete(r.shifts[i].cursors, lane)
+	}
 	r.Env.Forget(lane)
 }
 
-func (r *Rogue) advanceProofs(now unit.Instant) unit.Instant {
-	t := &r.shift
+func (r *Rogue) advanceProofs(now unit.Instant, picture chunk.Picture) unit.Instant {
+	t := &r.shifts[picture]
 	for t.now = now; len(t.proofs) > 0; t.proofs = t.proofs[1:] {
 		if t.proofs[0].due > now {
 			return t.proofs[0].due

@@ -81,11 +81,13 @@ func (r *Rogue) doubles(yield func(*double) bool) {
 // Receive takes a packet that is for a double, and reports whether it did.
 // Any other is for the Node.
 func (r *Rogue) Receive(now unit.Instant, p *wire.Packet) (taken bool) {
+	if p.Msg == nil && (r.on.Delay || r.on.Relabel) {
+		r.shifts[p.Picture].record(now, &p.Data)
+	}
+	if p.Picture != chunk.Full { // the doubles are in the full picture's tree
+		return false
+	}
 	switch p.Msg.(type) {
-	case nil:
-		if r.on.Delay {
-			r.shift.record(now, &p.Data)
-		}
 	case *wire.Dial:
 		if r.liar != nil {
 			r.liar.receive(now, p)

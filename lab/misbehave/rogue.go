@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
 )
 
@@ -17,6 +18,7 @@ type Switches struct {
 	Withhold bool // stay responsive and advertise room, but pass on no data
 	Boast    bool // overstate its upload, its free room and its subtree
 	Squat    bool // take every slot that it can get
+	Relabel  bool // pass each picture off as the other
 	// These are an entry peer's. With any of them it draws all the joiners that it can.
 	Mislead bool // give joiners false answers
 	Ignore  bool // give them none
@@ -36,8 +38,8 @@ type Rogue struct {
 	held    *wire.Packet
 	heldAt  unit.Instant
 
-	self  wire.Offer // as the Node last described itself
-	shift timeShift
+	self   wire.Offer // as the Node last described itself
+	shifts [chunk.Pictures]timeShift
 
 	liar      *double
 	squatters []*double
@@ -48,7 +50,11 @@ type Rogue struct {
 func New(config tree.ViewerConfig, env tree.Env) *Rogue {
 	seed := config.Seed
 	seed[0]++ // not the Node's own draws
-	return &Rogue{Env: env, config: config, rng: rand.New(rand.NewChaCha8(seed)), shift: timeShift{cursors: map[wire.ConnID]cursor{}}}
+	r := &Rogue{Env: env, config: config, rng: rand.New(rand.NewChaCha8(seed))}
+	for i := range r.shifts {
+		r.shifts[i].cursors = map[wire.ConnID]cursor{}
+	}
+	return r
 }
 
 // Set replaces the switches. They take full effect at the next Advance.
@@ -61,7 +67,7 @@ func (r *Rogue) Send(p *wire.Packet) {
 		bait.Msg, p = lure(p.Msg), &bait
 	}
 	switch {
-	case r.answerJoiner(p), r.on.Delay && r.delay(p):
+	case r.answerJoiner(p), r.on.Delay && r.delay(p), p.Msg == nil && r.on.Relabel && r.relabel(p):
 	case p.Msg != nil && r.on.Boast:
 		lie := *p
 		lie.Msg = inflate(p.Msg)
@@ -77,5 +83,5 @@ func (r *Rogue) Send(p *wire.Packet) {
 
 // Advance does what is due, and returns when to call it next.
 func (r *Rogue) Advance(now unit.Instant) unit.Instant {
-	return min(r.advanceDoubles(now), r.advanceHeld(now), r.advanceProofs(now))
+	return min(r.advanceDoubles(now), r.advanceHeld(now), r.advanceProofs(now, chunk.Full), r.advanceProofs(now, chunk.Small))
 }

@@ -53,6 +53,7 @@ const (
 	Withhold  Action = "withhold"
 	Boast     Action = "boast"
 	Squat     Action = "squat"
+	Relabel   Action = "relabel"
 	Mislead   Action = "mislead"
 	Ignore    Action = "ignore"
 	Delay     Action = "delay"
@@ -64,7 +65,7 @@ const (
 var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
-	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Discard}
+	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Relabel, Discard}
 	Actions       = slices.Concat(Stops, []Action{Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
 	"umbra/lab/sim/quicmodel"
@@ -209,11 +210,17 @@ func (h *host) land(m *mailbox, l letter) {
 	// A slower train leaves the downlink idle between its datagrams, and is through
 	// at the same time as one that comes at the downlink's own rate.
 	spacing := min(e.spacing, time.Duration(float64(e.packet.FullSize())*8000/h.line.Down.Mbps()))
+	// A viewer of the small picture judges a slow line by the spacing of the datagrams, so there they arrive one by one.
+	singly := e.quic == nil && e.packet.Picture == chunk.Small && h.line.Down.Mbps() < h.sim.scenario.Stream.Mbps
+	var arrivals []time.Duration
 	for ok && passed < count {
 		toCome := count - 1 - passed
 		var done time.Duration
 		if done, ok = h.line.Down.Send(h.now-time.Duration(toCome)*spacing, l.size(passed, 1)+e.to.ExtraBytes()); ok {
 			l.at = max(done, h.now)
+			if singly {
+				arrivals = append(arrivals, h.line.ReleaseDown(l.at))
+			}
 			passed++
 		} else {
 			h.shard.worker.work.QueueDrops += int64(count - passed)
@@ -227,7 +234,22 @@ func (h *host) land(m *mailbox, l letter) {
 		h.sim.checker.SawDownload(l.from, h.id, h.now, int64(len(e.packet.Data.Cut(int(l.first), passed).Bytes)))
 	}
 	l.landed, l.datagrams, l.at = true, uint8(passed), h.line.ReleaseDown(l.at)
+	if singly {
+		m.putBackSingly(l, arrivals)
+	} else {
+		m.putBack(l)
+	}
+}
+
+// putBackSingly is putBack with a letter for each datagram, which is due at its own time.
+func (m *mailbox) putBackSingly(l letter, arrivals []time.Duration) {
+	l.at, l.datagrams = arrivals[0], 1
 	m.putBack(l)
+	for _, at := range arrivals[1:] {
+		l.at, l.first = at, l.first+1
+		l.event.letters++
+		m.insert(l)
+	}
 }
 
 // hand gives a landed packet to the process at its port.

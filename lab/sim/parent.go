@@ -3,7 +3,10 @@ package sim
 import (
 	"time"
 
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/lab/check"
 )
 
@@ -16,20 +19,23 @@ type streamSecond struct {
 }
 
 // watchStream begins the first second under a new parent.
-func (p *process) watchStream() {
-	if s := p.host.sim; !p.parent.IsZero() {
-		p.stream = streamSecond{until: p.host.now + time.Second, parentHost: s.hostOf[s.processOf(p.parent)]}
+func (p *process) watchStream(second *streamSecond, parent identity.ID) {
+	if s := p.host.sim; !parent.IsZero() {
+		*second = streamSecond{until: p.host.now + time.Second, parentHost: s.hostOf[s.processOf(parent)]}
 	}
 }
 
 func (p *process) countStream(packet *wire.Packet, size int) {
-	if p.parent.IsZero() {
+	s, node, parent, second := p.host.sim, p.node, p.parent, &p.stream
+	if packet.Picture == chunk.Small {
+		node, parent, second = p.inSmall().node, p.smallParent, &p.inSmall().stream
+	}
+	if node == nil || parent.IsZero() {
 		return
 	}
-	s, second := p.host.sim, &p.stream
 	if now := p.host.now; now >= second.until {
 		if now <= s.end {
-			s.checker.SawStream(p.id, second.until, int64(second.all), int64(second.fromParent+p.fromNamedOthers()))
+			s.checker.SawPicture(packet.Picture, p.id, second.until, int64(second.all), int64(second.fromParent+p.fromNamedOthers(node, second)))
 		}
 		second.until += (now - second.until).Truncate(time.Second) + time.Second
 		second.all, second.fromParent, second.fromOthers = 0, 0, nil
@@ -48,12 +54,12 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 }
 
 // fromNamedOthers returns this second's bytes from those that the viewer names as senders beside its parent.
-func (p *process) fromNamedOthers() (bytes int32) {
-	s, others := p.host.sim, p.stream.fromOthers
+func (p *process) fromNamedOthers(node tree.Node, second *streamSecond) (bytes int32) {
+	s, others := p.host.sim, second.fromOthers
 	if others == nil {
 		return 0
 	}
-	for _, id := range p.node.Status(p.now()).AlsoFrom {
+	for _, id := range node.Status(p.now()).AlsoFrom {
 		host := s.hostOf[s.processOf(id)]
 		bytes += others[host]
 		delete(others, host)

@@ -39,6 +39,8 @@ type process struct {
 	lan    lan
 	stream streamSecond
 	watch  invariant.Watch
+	small  *smallNode           // nil until it has been in that tree
+	room   [chunk.Pictures]bool // as the checker was last told
 
 	isOrigin, traced, paused, quitting, starved bool
 
@@ -148,13 +150,11 @@ func (p *process) deliver(packet *wire.Packet, size int) {
 	if p.traced {
 		p.tracePacket("<-", packet)
 	}
-	if packet.Msg == nil && packet.Picture == chunk.Full {
+	if packet.Msg == nil {
 		p.countStream(packet, size)
 	}
-	if packet.Picture == chunk.Small { // the watch and the rogue know only the full picture's tree
-		p.node.Receive(p.now(), packet)
-	} else if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
-		p.watch.Received(p.now(), packet)
+	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
+		p.watchOf(packet.Picture).Received(p.now(), packet)
 		p.node.Receive(p.now(), packet)
 		p.checkStep()
 	}
@@ -213,7 +213,7 @@ func (p *process) advance() {
 	if parent := p.node.Parent(); parent != p.parent {
 		p.parent = parent
 		p.observeParent()
-		p.watchStream()
+		p.watchStream(&p.stream, parent)
 		if p.traced {
 			p.trace("PARENT p%d", p.host.sim.processOf(parent))
 		}
@@ -229,8 +229,24 @@ func (p *process) advance() {
 
 // checkStep holds what the node has just done to the rules of the slots.
 func (p *process) checkStep() {
-	for _, b := range p.watch.Step(p.now(), p.node) {
-		p.observe(check.Observation{Kind: check.SawViolation, Rule: b.Kind, State: b.Evidence})
+	p.checkNode(chunk.Full, p.node)
+	node := p.followSmall()
+	if node != nil {
+		p.checkNode(chunk.Small, node)
+	}
+}
+
+func (p *process) checkNode(picture chunk.Picture, node tree.Node) {
+	watch := p.watchOf(picture)
+	for _, b := range watch.Step(p.now(), node) {
+		p.observe(check.Observation{Kind: check.SawViolation, Picture: picture, Rule: b.Kind, State: b.Evidence})
+	}
+	for _, child := range watch.TakeEvicted() {
+		p.observe(check.Observation{Kind: check.SawEviction, Picture: picture, Child: p.host.sim.processOf(child)})
+	}
+	if room := watch.Room(); room > 0 != p.room[picture] {
+		p.room[picture] = room > 0
+		p.observe(check.Observation{Kind: check.SawRoom, Picture: picture, Size: room})
 	}
 }
 
@@ -238,6 +254,7 @@ func (p *process) checkStep() {
 func (p *process) exit() {
 	counters := p.node.Status(p.now()).Counters
 	addFields(&p.host.shard.worker.counters, counters)
+	p.countSmall()
 	if !p.isOrigin {
 		p.observe(check.Observation{Kind: check.SawRefusals, Size: counters.Refusals})
 	}
@@ -271,11 +288,8 @@ func (p *process) observeParent() {
 type front struct{ *process }
 
 func (f front) Send(packet *wire.Packet) {
-	if packet.Picture == chunk.Small {
-		f.process.Send(packet)
-		return
-	}
-	if f.watch.Sent(f.now(), packet); f.rogue != nil {
+	f.watchOf(packet.Picture).Sent(f.now(), packet)
+	if f.rogue != nil {
 		f.rogue.Send(packet)
 	} else {
 		f.process.Send(packet)

@@ -15,9 +15,9 @@ type Totals struct {
 	// These count schedules. One may be in both.
 	LostToJoiner, OtherViolations int
 	// These count chunks, all of which were owed.
-	Played, Lost, LostAdmitted int64
-	WronglyQueued              int
-	roomUsed                   float64
+	Played, Lost, LostAdmitted, Dark int64
+	WronglyQueued                    int
+	roomUsed                         float64
 }
 
 // Add takes in one schedule.
@@ -34,14 +34,15 @@ func (t *Totals) Add(o Outcome) {
 		t.OtherViolations++
 	}
 	t.Played, t.Lost, t.LostAdmitted = t.Played+r.Owed-r.Lost, t.Lost+r.Lost, t.LostAdmitted+r.LostAdmitted
+	t.Dark += r.Dark
 	t.WronglyQueued += r.WronglyQueued
 	t.roomUsed += r.RoomUsed
 }
 
 func (t Totals) String() string {
 	return fmt.Sprintf("schedules: %d with lost-to-joiner, %d with other violations; capacity allowed recovery in %d\n"+
-		"chunks:    %d played, %d lost after admission, %d lost before it\n"+
+		"chunks:    %d played, %d lost after admission, %d lost before it; %d in neither picture\n"+
 		"room:      %d viewers wrongly queued; mean room used %.3f",
-		t.LostToJoiner, t.OtherViolations, t.RecoveryDemanded, t.Played, t.LostAdmitted, t.Lost-t.LostAdmitted,
+		t.LostToJoiner, t.OtherViolations, t.RecoveryDemanded, t.Played, t.LostAdmitted, t.Lost-t.LostAdmitted, t.Dark,
 		t.WronglyQueued, t.roomUsed/float64(max(t.Schedules, 1)))
 }

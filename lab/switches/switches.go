@@ -27,6 +27,7 @@ type settings struct {
 	Withhold bool    `json:"withhold"`
 	Boast    bool    `json:"boast"`
 	Squat    bool    `json:"squat"`
+	Relabel  bool    `json:"relabel"`
 	Mislead  bool    `json:"mislead"`
 	Ignore   bool    `json:"ignore"`
 	Delay    bool    `json:"delay"`
@@ -83,7 +84,7 @@ func (p *process) apply(to *peer.Peer) {
 	p.keeper.Set(s.Discard, s.Tamper)
 	if p.rogue != nil {
 		to.Do(func(tree.Node, unit.Instant) {
-			p.rogue.Set(misbehave.Switches{Tamper: s.Tamper, Withhold: s.Withhold, Boast: s.Boast, Squat: s.Squat, Mislead: s.Mislead, Ignore: s.Ignore, Delay: s.Delay})
+			p.rogue.Set(misbehave.Switches{Tamper: s.Tamper, Withhold: s.Withhold, Boast: s.Boast, Squat: s.Squat, Mislead: s.Mislead, Ignore: s.Ignore, Delay: s.Delay, Relabel: s.Relabel})
 		})
 	}
 }

@@ -96,6 +96,9 @@ func (n *nodes) SetOrigins(addrs []netip.AddrPort) {
 	n.each(func(node tree.Node) { node.SetOrigins(addrs) })
 }
 
+// SmallNode returns the process's node in the small tree, or nil. It is only to be looked at.
+func (n *nodes) SmallNode() tree.Node { return n.small }
+
 // SmallParent returns the process's parent in the small tree, or zero.
 func (n *nodes) SmallParent() identity.ID {
 	if n.small == nil {
