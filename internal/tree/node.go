@@ -13,6 +13,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/admission"
+	"umbra/internal/tree/building"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
@@ -27,6 +28,8 @@ type relay struct {
 	down      downstream.Downstream
 	desk      admission.Desk
 	notesDesk notes.Desk
+	directory building.Directory
+	feeder    *building.Feeder // nil unless the node has been a viewer
 	// source is down's, and is replaced when a Broadcaster changes roles.
 	source struct{ downstream.Source }
 
@@ -52,6 +55,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
+	r.directory = building.NewDirectory(&n.Conns, cfg.Seed)
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
 	n.Conns.SetCarrier(cfg.Carrier, cfg.Entries)
 }
@@ -100,7 +104,7 @@ func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 	if !r.node.Quitting {
 		return unit.Never
 	}
-	if r.down.Children.Len() > 0 && now < r.quitBy {
+	if r.down.Children.Len()+r.feeder.Len() > 0 && now < r.quitBy {
 		return r.quitBy
 	}
 	for c := range r.node.Conns.All() {

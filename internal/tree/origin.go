@@ -150,6 +150,8 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 		o.onAsk(now, p.Addr, m)
 	case *wire.AskNotes:
 		o.notesDesk.Answer(now, &o.node, p.Addr, m, o.notes)
+	case *wire.Indoors:
+		o.directory.Receive(now, p.Addr, m)
 	case *wire.LineClaim:
 		o.desk.AnswerClaim(now, p.Addr, m)
 	default:

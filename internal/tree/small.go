@@ -129,6 +129,7 @@ func (v *Viewer) HearsOfSmall() bool { return v.up.HearsOfSmall() }
 func (v *Viewer) NewTwin(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	small := NewViewer(now, cfg, env)
 	small.pairWith(v.relay)
+	small.feeder = small.up.Enter(v.screen)
 	small.up.Pair(&v.up)
 	small.unpaired = func() { v.up.Meter.SetTwin(nil) }
 	return small
@@ -154,4 +155,4 @@ func (v *Viewer) OwesSmall() bool { return v.node.OwesSmall() }
 func (v *Viewer) Retire(retire bool) { v.node.Retiring = retire }
 
 // HasChildren reports whether the node feeds anyone.
-func (v *Viewer) HasChildren() bool { return v.down.Children.Len() > 0 }
+func (v *Viewer) HasChildren() bool { return v.down.Children.Len()+v.feeder.Len() > 0 }

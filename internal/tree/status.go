@@ -47,6 +47,7 @@ type Status struct {
 	Outdated   bool             // the origin speaks another version of the protocol
 	Notes      []byte           // the operator's, as a viewer last got them; not to be changed
 	Keepers    []netip.AddrPort // those that a bulletin last named
+	Indoors    IndoorsStatus
 	Origin     OriginStatus
 	Counters   Counters
 }

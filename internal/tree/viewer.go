@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/building"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/notes"
 	"umbra/internal/tree/upstream"
@@ -20,6 +21,7 @@ type Viewer struct {
 	*relay
 	player playout.Player
 	up     upstream.Upstream
+	screen *building.Screen // nil in the small picture's node, and where there can be no local paths
 }
 
 // NewViewer returns a viewer that starts to join at its first Advance.
@@ -40,6 +42,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.node.Line, v.node.Conns.NAT.Server = cfg.Line, cfg.Keeper
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
+	v.enterBuilding(now, cfg)
 	v.up.Backdate(cfg.Waited)
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
@@ -53,6 +56,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 
 func (v *Viewer) closed(now unit.Instant, c *conn.Conn) {
 	v.down.Closed(c)
+	v.feeder.Closed(c)
 	v.up.Meter.Closed(c)
 	v.up.Closed(now, c)
 }
@@ -69,6 +73,7 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	if m, ok := p.Msg.(*wire.AskNotes); ok && !v.node.Quitting && (v.source.Flowing(now) || slices.Contains(v.node.Conns.Origins, p.Addr)) {
 		v.notesDesk.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
 	}
+	v.receiveIndoors(now, p)
 	if v.up.OnAnswer(now, p.Msg) {
 		return
 	}
@@ -84,9 +89,12 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	if c == nil {
 		return
 	}
-	if c.Outgoing() {
+	switch {
+	case c.Outgoing():
 		v.up.Receive(now, c, p)
-	} else {
+	case c.Indoors():
+		v.feeder.Receive(now, c, p)
+	default:
 		v.down.Receive(now, c, p)
 	}
 	if m, ok := p.Msg.(*wire.Probed); ok { // both parents and children time this node's probes
@@ -100,10 +108,11 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	// Relaying comes first. Everything else can wait the microseconds that it takes.
-	next := v.down.Send(now)
+	next := min(v.down.Send(now), v.feeder.Send(now), v.screen.Advance(now))
 	if v.node.Rounds.Wake(now) {
 		v.beginRound(now)
 		v.desk.Round(now)
+		v.feeder.Round(now)
 		v.up.Round(now)
 		v.up.TakeOpenings(now, v.desk.OfferOpenings(now))
 		if v.desk.Busy() {
@@ -133,10 +142,16 @@ func (v *Viewer) Woke(now unit.Instant) {
 func (v *Viewer) Mapped(now unit.Instant, addr netip.AddrPort) { v.node.Conns.NAT.Mapped(now, addr) }
 
 // SetOrigins implements Node.
-func (v *Viewer) SetOrigins(addrs []netip.AddrPort) { v.up.SetOrigins(addrs) }
+func (v *Viewer) SetOrigins(addrs []netip.AddrPort) {
+	v.up.SetOrigins(addrs)
+	v.screen.AddEntries(nil) // the origins are its last directories
+}
 
 // AddEntries adds to Config.Entries, after a name has resolved.
-func (v *Viewer) AddEntries(addrs []netip.AddrPort) { v.up.AddEntries(addrs) }
+func (v *Viewer) AddEntries(addrs []netip.AddrPort) {
+	v.up.AddEntries(addrs)
+	v.screen.AddEntries(addrs)
+}
 
 // Parent implements Node.
 func (v *Viewer) Parent() identity.ID { return v.up.Parent() }
@@ -169,7 +184,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
-	s.AlsoFrom = v.up.AlsoFrom(now)
+	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()
 	s.Wait, s.Unanswered = v.up.Waiting(now)
 	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()
 	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {

@@ -7,7 +7,7 @@ import (
 	"umbra/lab/scenario"
 )
 
-// A class is behind one router. If that does not turn packets round, only the origin's slots are of use to it.
+// A class is behind one router, and has no local paths. If the router does not turn packets round, only the origin's slots are of use to it.
 func TestAClassThatCannotReachItselfLosesNothingAfterAdmission(t *testing.T) {
 	t.Parallel()
 	for _, noHairpin := range []bool{false, true} {
@@ -18,7 +18,7 @@ func TestAClassThatCannotReachItselfLosesNothingAfterAdmission(t *testing.T) {
 			stream = {mbps = 2}
 			origin = {upload_mbps = 7}
 			network = {rtt_ms = 40}
-			crowd = [{name = "pupils", count = 8, per_line = 8, unreachable = 1, arrive_s = [0, 20], upload = [{share = 1, mbps = 100}]}]`))
+			crowd = [{name = "pupils", count = 8, per_line = 8, lan = "no-multicast", unreachable = 1, arrive_s = [0, 20], upload = [{share = 1, mbps = 100}]}]`))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -40,7 +40,7 @@ func (f *family) onHello(now unit.Instant, n *neighbour) {
 	m := n.said
 	fits := m.Grants && m.Depth < wire.MaxIndoorDepth && !slices.Contains(m.Path, f.s.node.ID.Tag())
 	switch {
-	case n == f.asked && fits:
+	case n == f.asked && fits && attracts(&m.Door, new(f.s.door())):
 		f.asked = nil
 		f.s.housed(now)
 		f.follow(n)

@@ -54,8 +54,13 @@ func NewFeeder(node *local.Node, screen *Screen, source Source) Feeder {
 	return Feeder{node: node, screen: screen, source: source}
 }
 
-// Len returns how many neighbours are being fed.
-func (f *Feeder) Len() int { return len(f.lanes) }
+// Len returns how many neighbours are being fed. It may be called on a nil Feeder.
+func (f *Feeder) Len() int {
+	if f == nil {
+		return 0
+	}
+	return len(f.lanes)
+}
 
 // Receive handles a packet on a local connection that a neighbour has dialled.
 func (f *Feeder) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {

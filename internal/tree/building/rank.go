@@ -6,7 +6,10 @@ import (
 	"math/bits"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
+
+var meritOf = [...]wire.Merit{chunk.Full: wire.GetsFull, chunk.Small: wire.GetsSmall}
 
 // compareHeads orders the claims to lead a building, so that of two trees exactly one moves into the other.
 // Sizes count only by their power of two, because they are always a little out of date.

@@ -56,6 +56,8 @@ type Guide struct {
 	StayIn bool
 	// Member says that the screen is below a head, which alone relays over the line.
 	Member bool
+	// Shared says that the head gets this picture, so a feed of the screen's own only competes with that.
+	Shared bool
 	// Heir says that it should keep a standby outside.
 	Heir bool
 }
@@ -212,15 +214,16 @@ func (s *Screen) look(now unit.Instant) {
 	}
 	had := s.merit.Picture()
 	s.merit, s.introducer = 0, netip.AddrPort{}
-	s.read(now, &s.feeds[chunk.Small], wire.GetsSmall)
-	s.read(now, &s.feeds[chunk.Full], wire.GetsFull)
+	s.read(now, chunk.Small)
+	s.read(now, chunk.Full)
 	if s.merit.Picture() < had {
 		s.visits.hurry()
 	}
 	s.places = s.usualPlaces()
 }
 
-func (s *Screen) read(now unit.Instant, f *feed, merit wire.Merit) {
+func (s *Screen) read(now unit.Instant, picture chunk.Picture) {
+	f := &s.feeds[picture]
 	if f.from == nil {
 		return
 	}
@@ -231,7 +234,7 @@ func (s *Screen) read(now unit.Instant, f *feed, merit wire.Merit) {
 		f.outsideAt = now
 	}
 	if f.outsideAt != 0 && now.Sub(f.outsideAt) < tuning.MeritLasts {
-		s.merit = merit
+		s.merit = meritOf[picture]
 		if f.Relays || s.server {
 			s.merit |= wire.RelaysOutside
 		}
@@ -299,7 +302,7 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
 	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
 	stay := !s.watch.outing && !byItself
-	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir}
+	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
 		g.Feeder = parent.id
 	}
@@ -309,4 +312,9 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 // Feeds reports whether a peer is one of the screen's children.
 func (s *Screen) Feeds(peer identity.ID) bool {
 	return s != nil && slices.ContainsFunc(s.family.children, func(n *neighbour) bool { return n.id == peer })
+}
+
+// LeadsBuilding reports whether a place outside would serve several screens through this one.
+func (s *Screen) LeadsBuilding() bool {
+	return s != nil && s.family.parent == nil && s.family.size >= tuning.ScreensPerDoor
 }

@@ -185,6 +185,9 @@ func (a *asker) skipQueue(now unit.Instant) {
 // purpose returns why the node would ask for a place now, and whether it would.
 func (a *asker) purpose() (wire.Purpose, bool) {
 	f := &a.u.finder
+	if a.u.indoors.StayIn {
+		return wire.ToReattach, false
+	}
 	if f.active && f.intent == wire.Join {
 		return wire.ToJoin, true
 	}

@@ -109,7 +109,7 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	if c.passedAt = now; round {
 		c.repeat(now)
 	}
-	if m := c.relay.Send(&u.parent.link.counted, u.down.Children.Counted, round); m != nil {
+	if m := c.relay.Send(&u.parent.link.counted, u.indoors.counted, round); m != nil {
 		u.node.Conns.Send(now, u.parent.link.Conn, m)
 	}
 }

@@ -34,7 +34,7 @@ func (l *lateness) advance(now unit.Instant) {
 	case l.since == 0:
 		l.since = now
 	}
-	useless := cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience) >= tuning.SmallAudience || n.Quitting || n.Bulletins.Newest.Ended || u.shortfall.proven() || u.parent.last.ID.IsZero()
+	useless := cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience) >= tuning.SmallAudience || n.Quitting || u.indoors.Member || n.Bulletins.Newest.Ended || u.shortfall.proven() || u.parent.last.ID.IsZero()
 	if to := u.asker.originAddr(); !useless && to.IsValid() && now.Sub(l.since) < tuning.TellLateFor && now.Sub(l.toldAt) >= tuning.TellLateEvery {
 		l.toldAt = now
 		m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Late: true}
@@ -45,5 +45,5 @@ func (l *lateness) advance(now unit.Instant) {
 
 // holds reports whether a joiner must wait for those who are watching.
 func (l *lateness) holds() bool {
-	return l.u.node.Bulletins.Newest.Late && l.u.counter.person && l.u.node.SafeSlots() == 0
+	return l.u.node.Bulletins.Newest.Late && l.u.counter.person && l.u.node.SafeSlots() == 0 && !l.u.indoors.fed
 }

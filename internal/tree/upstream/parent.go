@@ -80,6 +80,7 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 			u.node.Rate = slice.Rate
 		}
 		u.down.Stored(now, slice)
+		u.indoors.feeder.Stored(now, slice)
 	}
 	if beat := l.feed.heartbeat; beat != nil && beat.Base > store.Head() && u.finder.maySkip(now) {
 		u.player.SkipTo(beat.Base)
@@ -93,7 +94,8 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 		u.monitor.progressed(now)
 	}
 	if l != p.link {
-		u.finder.judgeTrial(now, l, slice, progress)
+		sparesLine := l.Indoors() && store.Behind(slice) < tuning.FarBehind
+		u.finder.judgeTrial(now, l, slice, progress || sparesLine)
 	}
 }
 

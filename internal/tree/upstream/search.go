@@ -129,7 +129,7 @@ func (s *search) consider(offers ...wire.Offer) {
 			o.Contact = u.node.Conns.OriginAt(o.Contact, u.asker.originAddr())
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
-		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
+		unwanted := o.ID == u.node.ID || u.indoors.bars(s) || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
 		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
@@ -165,7 +165,7 @@ func (s *search) retryDue(now unit.Instant) {
 	u := s.u
 	for i := len(s.attempts) - 1; i >= 0; i-- {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
-		case l.Dialling() && !u.node.Conns.CanReach(&l.Peer.Contact): // the node has learnt more about its own NAT
+		case l.Dialling() && !l.Indoors() && !u.node.Conns.CanReach(&l.Peer.Contact): // the node has learnt more about its own NAT
 			u.node.Conns.Close(now, l.Conn)
 		case now < s.due(a):
 		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt+2*l.SetupTime():
@@ -242,7 +242,7 @@ func (s *search) askNext(now unit.Instant) {
 		}
 	}
 	for i := 0; i < len(s.attempts) && room > 0; i++ {
-		if a := &s.attempts[i]; !a.link.Dialling() && a.requests == 0 && !s.joinerWaits(now, i) {
+		if a := &s.attempts[i]; !a.link.Dialling() && a.requests == 0 && !s.joinerWaits(now, i) && !s.u.indoors.holds(s, a.link) {
 			a.requests, room = 1, room-1
 			s.u.request(now, a.link, s.intent)
 		}

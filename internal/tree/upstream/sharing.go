@@ -47,6 +47,11 @@ func (s *sharing) round(now unit.Instant) {
 	if n.Small() { // its twin claims the line for both
 		return
 	}
+	if s.u.indoors.Member { // the building's head has the line
+		_, twins := n.Account.Beside()
+		n.MostChildren, s.allowed = &s.allowed, n.Account.Leases()+twins
+		return
+	}
 	own, origin := s.lineAddress()
 	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0 || n.Twin != nil && n.Twin.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
@@ -79,7 +84,7 @@ func (s *sharing) onVerdict(now unit.Instant, m *wire.LineVerdict) {
 // That does not matter if the node's parent and standby are on the LAN too, because then so is most of the audience.
 func (s *sharing) beyondLine(c *conn.Conn) *conn.Conn {
 	u := s.u
-	if s.onLAN(c) && !(s.onLAN(u.parent.link.conn()) && s.onLAN(u.standby.link.conn())) {
+	if c == nil || c.Indoors() || u.indoors.Member || s.onLAN(c) && !(s.onLAN(u.parent.link.conn()) && s.onLAN(u.standby.link.conn())) {
 		return nil
 	}
 	return c

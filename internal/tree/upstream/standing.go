@@ -30,7 +30,7 @@ func (u *Upstream) HearsOfSmall() bool {
 	if bulletin := u.node.Bulletins.Signed; bulletin != nil {
 		return bulletin.Small
 	}
-	return u.asker.toldOfSmall
+	return u.asker.toldOfSmall || u.indoors.offersSmall()
 }
 
 // showing reports whether a state is that of a viewer who has the picture.
@@ -56,7 +56,7 @@ func (s *standing) quiet(now unit.Instant) bool {
 func (u *Upstream) wantsPlace(now unit.Instant) bool {
 	f := &u.finder
 	switch {
-	case !f.active || u.node.Quitting || now < u.standing.backAt:
+	case !f.active || u.node.Quitting || u.indoors.StayIn || now < u.standing.backAt:
 		return false
 	case f.intent == wire.Join:
 		return len(f.attempts)+len(f.queue) == 0
@@ -64,9 +64,9 @@ func (u *Upstream) wantsPlace(now unit.Instant) bool {
 	return f.intent == wire.Need && f.cutOff()
 }
 
-// goesFirst reports whether the viewer comes before those who have waited longer: it has lost its place, or it brings room.
+// goesFirst reports whether the viewer comes before those who have waited longer: it has lost its place, it brings room, or it is a building's head.
 func (u *Upstream) goesFirst(now unit.Instant) bool {
-	return u.finder.intent == wire.Need || u.asker.bringing(now) > 0
+	return u.finder.intent == wire.Need || u.asker.bringing(now) > 0 || u.indoors.screen.LeadsBuilding()
 }
 
 // figures returns the viewer's own part of the waitlist, or nil.

@@ -54,6 +54,7 @@ type Upstream struct {
 	dualStack  dualStack
 	witness    witness
 	news       news
+	indoors    indoors
 	standing   standing
 }
 
@@ -231,7 +232,8 @@ func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
 		u.claim.noteRoundTrip(l.RTT)
 	}
 	l.askedAt, l.Peer.Depth = 0, m.Depth
-	if u.node.Conns.NAT.SeenByPeer(now, m.Observed, l.Peer.Addr == u.asker.observer) {
+	moved := !l.Indoors() && u.node.Conns.NAT.SeenByPeer(now, m.Observed, l.Peer.Addr == u.asker.observer)
+	if moved {
 		u.asker.checkAddress(now)
 	}
 	switch {
@@ -271,6 +273,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 
 // Advance does what is due, and returns when to call it next.
 func (u *Upstream) Advance(now unit.Instant) unit.Instant {
+	u.indoors.advance(now)
 	u.counter.advance(now, false)
 	u.trial.follow(now)
 	u.lateness.advance(now)
@@ -287,7 +290,9 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.sharing.round(now)
 	u.rest.round(now)
 	u.node.Narrow = u.downlink.narrow(u.node.Rate, u.down.FastestTimed())
-	u.down.Subtree.Update(now, u.claim.totals(now))
+	totals := u.claim.totals(now)
+	u.indoors.feeder.AddTo(&totals)
+	u.down.Subtree.Update(now, totals)
 	var climber *wire.Rank
 	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && !u.node.Narrow && u.node.Uplink.Capacity() != 0 {
 		climber = new(u.claim.rank(now))
