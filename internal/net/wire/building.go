@@ -57,6 +57,8 @@ type Door struct {
 	Depth uint8 // below the head
 	Free  uint8 // places that it gives readily
 	Spare uint8 // places that it gives if nobody else has any, the free ones included
+	// Unreached says that the screen is alone, and has failed to reach others at its address.
+	Unreached bool
 	// Absent is set by a directory that has not heard from the screen lately.
 	Absent bool
 }
@@ -70,16 +72,28 @@ func (m *Door) code(c *coder) {
 		u8(c, &m.Depth)
 		u8(c, &m.Free)
 		u8(c, &m.Spare)
+		c.flag(&m.Unreached)
 		c.flag(&m.Absent)
 	})
 }
 
+// Squeeze says how full a line is, on which several screens each take their own copy.
+type Squeeze uint8
+
+// The degrees.
+const (
+	NoSqueeze    Squeeze = iota
+	FullSqueezed         // it does not carry all their full pictures
+	AllSqueezed          // it does not carry a picture for each of them
+)
+
 // Visit lists a screen in the directory of its public address, and asks who else is there.
 type Visit struct {
-	Nonce uint32
-	Pass  uint64 // from the directory's last answer, or zero
-	Self  Door
-	Via   netip.AddrPort // the screen's introducer, by which the directory can call it back
+	Nonce   uint32
+	Pass    uint64 // from the directory's last answer, or zero
+	Self    Door
+	Via     netip.AddrPort // the screen's introducer, by which the directory can call it back
+	Squeeze Squeeze        // that the screen has just felt
 }
 
 func (m *Visit) code(c *coder) {
@@ -87,6 +101,7 @@ func (m *Visit) code(c *coder) {
 	u64(c, &m.Pass)
 	m.Self.code(c)
 	c.addr(&m.Via)
+	u8(c, &m.Squeeze)
 }
 
 // MaxDoors is the most doors in an answer.
@@ -99,6 +114,12 @@ type Doors struct {
 	Observed netip.AddrPort
 	Company  bool   // another screen at the address could feed others
 	Doors    []Door // best first
+	Screens  uint16 // that have lately come from the address
+	// Apart says that some of them have failed to reach each other.
+	Apart bool
+	// Squeeze is what many of them have lately felt, and Squeezed how many.
+	Squeeze  Squeeze
+	Squeezed uint16
 }
 
 func (m *Doors) code(c *coder) {
@@ -106,6 +127,10 @@ func (m *Doors) code(c *coder) {
 	u64(c, &m.Pass)
 	c.addr(&m.Observed)
 	c.flag(&m.Company)
+	u16(c, &m.Screens)
+	c.flag(&m.Apart)
+	u8(c, &m.Squeeze)
+	u16(c, &m.Squeezed)
 	list(c, &m.Doors, MaxDoors, (*Door).code)
 }
 
@@ -134,10 +159,11 @@ type Vacancy uint8
 // Hello goes between two screens over their local path, twice a second and whenever it has news.
 type Hello struct {
 	Door
-	Path    []identity.Tag // from the head down to the sender
-	Greets  bool           // the sender has yet to hear from the receiver
-	Flowing [2]bool        // by picture
-	Sound   bool           // a picture reaches the sender in good time
+	Path     []identity.Tag // from the head down to the sender
+	Greets   bool           // the sender has yet to hear from the receiver
+	Flowing  [2]bool        // by picture
+	Sound    bool           // a picture reaches the sender in good time
+	SlowLine bool           // the head has found the line too slow for the full picture
 
 	// The sender is the receiver's child, or would like to be.
 	Asks      bool
@@ -156,7 +182,7 @@ type Hello struct {
 func (m *Hello) code(c *coder) {
 	m.Door.code(c)
 	list(c, &m.Path, MaxIndoorDepth+1, func(tag *identity.Tag, c *coder) { u32(c, tag) })
-	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.Asks, &m.Grants, &m.Move, &m.Heir} {
+	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.SlowLine, &m.Asks, &m.Grants, &m.Move, &m.Heir} {
 		c.flag(flag)
 	}
 	u16(c, &m.Size)
