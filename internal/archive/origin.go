@@ -71,7 +71,7 @@ type Origin struct {
 	opened  *registrar.Registrar // before it runs
 }
 
-// NewOrigin lists one folder and marks a new broadcast as blank. It does no other I/O.
+// NewOrigin lists one folder. It does no other I/O.
 func NewOrigin(cfg Config) *Origin {
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	folder := drive.Follow(string(folderIn(cfg.Dir)))
@@ -86,9 +86,7 @@ func NewOrigin(cfg Config) *Origin {
 	}
 	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
-	if cfg.Fresh {
-		blankMarkOf(cfg).set()
-	}
+	o.feed.BootNote = bootNoteOf(cfg)
 	o.feed.NoteStations(folderIn(cfg.Dir))
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
@@ -136,13 +134,6 @@ func (o *Origin) Run(ctx context.Context) error {
 		return nil
 	}
 	r.RoomShort, r.Losses, r.Mux.TurnedAway = o.cfg.RoomShort, o.uncounted, o.TurnedAway
-	blank := blankMarkOf(o.cfg)
-	r.WasBlank, r.EndBlank = blank.isSet(), sync.OnceFunc(func() {
-		err := blank.clear()
-		if err != nil {
-			r.Log.Warn("remove this file before you restore the data folder from a snapshot", "err", err)
-		}
-	})
 	o.dutyMu.Lock()
 	o.opened = r
 	r.SetActing(!o.standby)

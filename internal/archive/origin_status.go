@@ -134,8 +134,8 @@ func (o *Origin) warn(status Status) {
 		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
 		Advice: adviseVouching("nothing was archived or decided without this folder"),
 	}
-	if r != nil && r.RestoredUnwatched() {
-		unconfirmed.Text = "This origin was restored or moved, and no keeper that answers has been on ever since it last ran. They may all have missed some files, so mirrors can copy, but not sync."
+	if r != nil && r.Unwatched() {
+		unconfirmed.Text = "No keeper that answers has been on ever since this origin last ran. If its disk is an old copy, or the other origin went on without it, they may all have missed some files, so mirrors can copy, but not sync."
 		unconfirmed.Advice = "Start the keepers that were on last. Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."
 	}
 	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), unconfirmed)

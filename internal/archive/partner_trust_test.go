@@ -102,7 +102,7 @@ func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.
 	s.awaitPair(backup)
 	s.awaitReadings(backup)
 	s.addThreeKeepers()
-	knownbug.Open(t, "A rollback to a snapshot from before the first keeper undoes a revocation, if the backup was cut off all that time and the keepers are off.", s.revokedStationAdds(east))
+	knownbug.Open(t, "If an origin's computer restarts from a snapshot, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
 }
 
 func TestKeepersThatWereForgottenAreNoWitnessesForASnapshot(t *testing.T) {
@@ -122,5 +122,5 @@ func TestKeepersThatWereForgottenAreNoWitnessesForASnapshot(t *testing.T) {
 		h.start()
 	}
 	s.awaitTakers(3)
-	knownbug.Open(t, "A rollback to a snapshot undoes a revocation, if the only keepers that are up had been away so long that the origin had forgotten them when it revoked.", s.revokedStationAdds(east))
+	must(t, s.revokedStationAdds(east))
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/archive"
-	"umbra/lab/knownbug"
+	"umbra/internal/archive/station"
 )
 
 // restoreAmongKeepersThatMissedAFile archives "later" on three new keepers, and starts a restored origin with only the three before them.
@@ -92,9 +92,84 @@ func TestAKeeperThatStayedOnSparesARestoredOriginTheVouching(t *testing.T) {
 }
 
 func TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
-	s := restoreAmongKeepersThatMissedAFile(t, func(origin *host, old string) {
-		must(t, os.RemoveAll(filepath.Join(old, archive.Folder, "seal"))) // so nothing shows that it is a copy
-		origin.cfg.Dir = old
-	})
-	knownbug.Open(t, "If an origin's whole disk is rolled back to a snapshot, and the keepers that answer never heard of some later keepers, its list passes for current without their files.", s.syncsWithoutLaterFile(patience))
+	s := restoreAmongKeepersThatMissedAFile(t, rollBack)
+	must(t, s.syncsWithoutLaterFile(100*tick))
+	must(t, s.origin.origin.Vouch())
+	s.awaitSync()
+}
+
+func rollBack(origin *host, old string) {
+	must(origin.swarm.t, os.RemoveAll(filepath.Join(old, archive.Folder, "seal"))) // so nothing shows that it is a copy
+	origin.cfg.Dir = old
+}
+
+// keepComputerOn gives an origin a temporary folder that outlasts its restarts. Without one, each is like the computer's.
+func (h *host) keepComputerOn() {
+	h.stop()
+	h.cfg.TempDir = h.swarm.t.TempDir()
+	h.start()
+	h.swarm.await("the origin takes the operator's word", func() bool { return h.origin.Vouch() == nil })
+}
+
+// restartAll leaves nobody who has been up all the time.
+func restartAll(hosts ...*host) {
+	for _, h := range hosts {
+		h.stop()
+	}
+	time.Sleep(3 * tick)
+	for _, h := range hosts {
+		h.start()
+	}
+}
+
+func TestAnOriginWhoseComputerStayedOnNeedsNoVouching(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	restartAll(append(s.keepers, s.origin)...)
+	s.awaitSync()
+
+	backup := s.addBackup()
+	s.awaitReadings(backup)
+	backup.keepComputerOn()
+	restartAll(append(s.keepers, s.origin, backup)...)
+	s.awaitSync()
+}
+
+func TestARollbackWithoutARestartOfTheComputerIsNoticed(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.keepComputerOn()
+	east := s.authority()
+	backup, cut := s.addFarSide(0)
+	cut.Store(true)
+	s.revokeAndRollBack(s.addThreeKeepers)
+	cut.Store(false)
+	s.awaitPair(backup)
+	s.awaitReadings(backup)
+	s.addThreeKeepers()
+	s.wantRefusedByBoth(backup, east)
+}
+
+func TestAnOriginThatWasOffConfirmsNoListAmongKeepersThatMissedTheOthersFile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	backup := s.addBackup()
+	s.awaitReadings(backup)
+	s.takeOver(backup)
+	early := append(slices.Clone(s.keepers), s.origin)
+	for _, h := range early {
+		h.stop()
+	}
+	s.addThreeKeepers()
+	file, err := archive.Authorise(backup.cfg.Dir, backup.cfg.Key, s.link, "east")
+	must(t, err)
+	east, err := station.ParseCredentials(file)
+	must(t, err)
+	s.await("the backup archives a file", func() bool { return backup.origin.Vouch() == nil && s.addOneAs(east) == nil })
+	for _, h := range append(s.keepers[3:], backup) {
+		h.stop()
+	}
+	restartAll(early...)
+	must(t, s.syncsWithoutLaterFile(100*tick))
 }

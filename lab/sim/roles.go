@@ -121,6 +121,7 @@ func (a *archivist) applyPledge() {
 // director the newest archive link.
 func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
+	feed.BootNote = &a.process.disk.bootNote
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
 	a.offAir, feed.DecisionsKnownUntil = feed.OffAir, a.process.origin.Full.DecisionsKnownUntil
 	for _, off := range a.process.recalled {

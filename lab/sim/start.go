@@ -29,7 +29,18 @@ type disk struct {
 	full      bool
 	quota     int64 // a keeper's pledge, in bytes
 	retiring  bool
+	bootNote  bootNote
 	archive   *fakedisk.FS // nil until a keeper or the origin has started on it
+}
+
+// bootNote implements registrar.BootNote for a computer that never restarts.
+type bootNote []byte
+
+func (n *bootNote) Load() []byte { return *n }
+
+func (n *bootNote) Store(data []byte) error {
+	*n = data
+	return nil
 }
 
 type reservation struct {

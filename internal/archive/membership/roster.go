@@ -25,8 +25,8 @@ const (
 	maxHints   = 4096 // for one keeper
 
 	// A keeper is forgotten once it has been silent for as long as it had been a keeper, but at least
-	// minMemory and at most maxMemory. One that held nothing is forgotten after emptyMemory.
-	minMemory   = 24 * time.Hour
+	// MinMemory and at most maxMemory. One that held nothing is forgotten after emptyMemory.
+	MinMemory   = 24 * time.Hour
 	maxMemory   = 30 * 24 * time.Hour
 	emptyMemory = 15 * time.Minute
 	// distrustFor is how long a keeper that failed an audit does not count.
@@ -92,7 +92,7 @@ func (r *Roster) update(key identity.Key, change func(*member)) {
 }
 
 func forgotten(rec *Record, silence time.Duration) bool {
-	return silence > min(max(rec.Tenure, minMemory), maxMemory) || rec.Count() == 0 && silence > emptyMemory
+	return silence > min(max(rec.Tenure, MinMemory), maxMemory) || rec.Count() == 0 && silence > emptyMemory
 }
 
 // Add takes in a record whose keeper was heard from so long ago.

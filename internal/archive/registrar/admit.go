@@ -35,7 +35,8 @@ var errDecisionsUnknown = errors.New("the origin has been restored or away, and 
 func (r *Registrar) Vouch() {
 	r.endDiskCheck()
 	r.endRecovery()
-	r.endUnwatched()
+	r.resetMemory(r.wholeCatalogue())
+	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
 	r.recallUnwritten(true)
@@ -53,7 +54,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 	}
 	return r.awaitKeepers(ctx, fmt.Errorf("%w: %w", rpc.ErrRefusedForNow, errGrantUnconfirmed), func() (bool, error) {
 		// Read first, so that Admit sees every revocation that recovery brought.
-		oldDisk := r.mayHaveOldDisk() || r.grantsHeld.Load()
+		oldDisk := r.mayHaveOldDisk() || r.grantsHeld.Load() || r.mayLackRevocation()
 		confirmed := signed && !oldDisk && r.knowsPartnersDecisions(ctx)
 		recent := oldDisk && r.authorisedSince(stationFile(station))
 		granted, err := r.Catalogue.Admit(grant, station)
@@ -95,7 +96,7 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 // DiskUnconfirmed reports whether the origin acts, has had time to hear its keepers, and may still lack what a later disk had.
 func (r *Registrar) DiskUnconfirmed() bool {
 	totals := r.Catalogue.Totals()
-	unwitnessed := (r.grantsHeld.Load() || r.RestoredUnwatched()) && totals.Items > totals.Chunks // with no file there is nothing to mirror
+	unwitnessed := (r.grantsHeld.Load() || r.Unwatched()) && totals.Items > totals.Chunks // with no file there is nothing to mirror
 	return (r.Recovering() || unwitnessed || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
@@ -105,7 +106,7 @@ func (r *Registrar) Informed() bool { return !r.mayHaveOldDisk() || r.parted.inf
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
 func (r *Registrar) authorisedSince(file string) bool {
 	_, err := r.FS.Size(file)
-	return err == nil && !r.diskCheck.mayPredate(path.Base(file))
+	return err == nil && !r.mayPredate(path.Base(file))
 }
 
 // holdsStations reports whether admit refuses some telescope, for want of keepers that would know of a revocation.
@@ -113,7 +114,7 @@ func (r *Registrar) holdsStations() bool {
 	if r.isParted() && r.parted.unanswered.Load() {
 		return true
 	}
-	unheard := !r.heardSinceDisk() || r.Recovering()
+	unheard := !r.heardSinceDisk() || r.Recovering() || r.mayLackRevocation()
 	if !unheard && !r.grantsHeld.Load() || r.Mux.Standby.Load() || r.Now() < holdingTicks*r.Tick {
 		return false
 	}

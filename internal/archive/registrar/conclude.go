@@ -27,6 +27,7 @@ const (
 func (r *Registrar) conclude(ctx context.Context, signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) (_ [][]*placement.Keeper, archived bool) {
 	if hasQuorum(holders) {
 		r.noteUnwritten(signed.Position())
+		r.rememberEntry(signed.Position())
 	}
 	for round := 1; hasQuorum(holders) && round <= maxRounds; round++ {
 		asked := r.Now()

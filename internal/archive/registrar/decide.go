@@ -73,6 +73,7 @@ func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) (s spread, e
 		s.keepers = r.tell(ctx, r.lastHeard(), s.record)
 	}
 	if areQuorum(s.keepers) {
+		r.rememberEntry(s.record.Position())
 		r.checkpointer.sign(s.record.Position())
 	} else {
 		err = ErrFewTold

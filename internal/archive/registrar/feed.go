@@ -26,6 +26,8 @@ const (
 type Feed struct {
 	stations *[]string // as NoteStations found them
 
+	// BootNote must be set before Open.
+	BootNote BootNote
 	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
 	DecisionsKnownUntil func() unit.Instant
 

@@ -120,8 +120,8 @@ func (c *diskCheck) hasRead(keeper identity.Key) bool {
 }
 
 // mayPredate reports whether the station with this file in stationsFolder may have been revoked since the disk was written.
-func (c *diskCheck) mayPredate(file string) bool {
-	return c.isPending() && slices.Contains(c.Stations, file)
+func (r *Registrar) mayPredate(file string) bool {
+	return (r.diskCheck.isPending() || r.mayLackRevocation()) && slices.Contains(r.diskCheck.Stations, file)
 }
 
 // endDiskCheck leaves the file unless what was heard is on the disk.
@@ -185,7 +185,7 @@ func (r *Registrar) checkDisk(ctx context.Context) {
 		r.endDiskCheck()
 		return
 	}
-	if r.hasNobodyToAsk() && (r.WasBlank || r.holdEarlierGrants() == nil) {
+	if r.hasNobodyToAsk() && (r.missedNothing() || r.holdEarlierGrants() == nil) {
 		r.endDiskCheck()
 		return
 	}

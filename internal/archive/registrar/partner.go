@@ -55,7 +55,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	if report.Run == r.checkpointer.runID() {
 		return false
 	}
-	r.EndBlank()
+	r.remember(remembered{Paired: true})
 	p := &r.partner
 	defer r.checkpointer.pair()
 	p.mu.Lock()
@@ -83,8 +83,8 @@ func (r *Registrar) partnerAnswers() bool {
 
 // standing is the part of a report that says how much this origin knows.
 func (r *Registrar) standing() rpc.Report {
-	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load()}
-	pending := r.diskCheck.isPending() && !r.WasBlank
+	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load(), HasOwnHistory: r.hasOwnHistory() || !r.unwatched.Load()}
+	pending := r.diskCheck.isPending() && !r.missedNothing() || r.mayLackRevocation()
 	held := r.grantsHeld.Load() // read last, since a hold begins before the recovery or the check ends
 	report.Unchecked, report.Unwitnessed = pending || held, pending && len(r.diskCheck.Keepers) < placement.Quorum || held
 	p := &r.partner

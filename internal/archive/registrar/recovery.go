@@ -62,11 +62,9 @@ func (r *Registrar) DiskHasAll() bool { return r.stream.spool.fs.Flush() }
 
 // Begin records on a disk that the broadcast has no earlier history.
 func Begin(origin disk.FS) error {
-	for _, mark := range []string{LostDiskFile, unwatchedFile} {
-		err := origin.Remove(mark)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	err := origin.Remove(LostDiskFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return catalogue.Create(origin)
 }

@@ -48,10 +48,6 @@ type Registrar struct {
 	RoomShort func() bool
 	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
 	Losses func() (lost, dropped int64)
-	// WasBlank, if set before Run, says that no earlier run has signed an item or a revocation, or met another origin.
-	WasBlank bool
-	// EndBlank, if replaced before Run, is called before each of those.
-	EndBlank func()
 
 	// ackEndpoint calls keepers from a port that none of them has ever sent to, so their routers have no
 	// mapping for it. An ack that arrives thus also shows that strangers, such as fetchers, can reach the
@@ -70,7 +66,9 @@ type Registrar struct {
 	recovering   atomic.Bool // from that
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
-	unwatched    atomic.Bool // see unwatchedFile
+	unwatched    atomic.Bool // see unwatched.go
+	metWatcher   atomic.Bool // a peer has been up since the last checkpoint, or the folder is being upgraded
+	memory       memory
 	unwritten    unwritten
 	duty         duty
 	partner      partner
@@ -100,13 +98,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		return nil, err
 	}
 	r := &Registrar{Node: node, archived: archived, lostDisk: lostDisk, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
-	r.EndBlank = func() {}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
-	err = r.recallUnwatched()
-	if err != nil {
-		return nil, err
-	}
 	node.Freshness.Current, node.Freshness.Confirm = r.isCurrent, r.confirm
 	r.readings.wanted = make(chan struct{}, 1)
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
@@ -125,6 +118,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
+	r.recall(feed.BootNote)
+	r.unwatched.Store(!r.Fresh && !r.missedNothing())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()

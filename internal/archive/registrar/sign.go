@@ -27,9 +27,6 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	if err := r.versions.assign(r.Catalogue, e, place, r.checkpointer.runID(), r.Env.Wall()); err != nil {
 		return nil, err
 	}
-	if !e.IsRecord() || e.IsPermanent() {
-		r.EndBlank()
-	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
 	if !e.IsRecord() && r.Closed() {
@@ -59,6 +56,9 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	added, err := r.Catalogue.Append([]catalogue.Signed{signed})
 	if err != nil || len(added) == 0 {
 		return nil, fmt.Errorf("%w: %v", store.ErrDisk, err)
+	}
+	if e.IsRecord() && e.IsPermanent() { // it holds at this origin from now on
+		r.rememberEntry(*next)
 	}
 	next.Index++
 	return signed, nil

@@ -74,7 +74,7 @@ func (r *Registrar) holdEarlierGrants() error {
 	if err := disk.WriteFile(r.FS, grantsHeldFile, nil); err != nil {
 		return err
 	}
-	return forgetStations(r.FS, r.diskCheck.mayPredate)
+	return forgetStations(r.FS, r.mayPredate)
 }
 
 func (r *Registrar) releaseEarlierGrants() {

@@ -6,53 +6,55 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
-// A run that a lost disk has forgotten may have archived files on new keepers, while all the earlier ones were off. No number of
-// those can rule that out. So a restored origin confirms no list until it has read a peer that has been up ever since the last
-// checkpoint, or its operator has vouched for it. It archives and serves meanwhile.
-//
-// unwatchedFile is an empty file that exists until then.
-const unwatchedFile = "unwatched"
+// A run that the disk has forgotten may have archived files on new keepers, while all the earlier ones were off. No number of those
+// can rule that out. So after any start the origin confirms no list, until one of three things answers for the time since its last
+// checkpoint: its BootNote, a peer that has been up ever since, or the operator. It archives and serves meanwhile.
 
-// recallUnwatched must come before the run's first checkpoint.
-func (r *Registrar) recallUnwatched() error {
-	r.unwatched.Store(r.lostDisk || hasMark(r.FS, unwatchedFile))
-	if !r.lostDisk {
-		return nil
-	}
-	return disk.WriteFile(r.FS, unwatchedFile, nil)
-}
-
-func (r *Registrar) endUnwatched() {
-	was := r.unwatched.Swap(false)
-	if was && r.DiskHasAll() {
-		r.FS.Remove(unwatchedFile) // if this fails, the next start asks again
-	}
-}
-
-// RestoredUnwatched reports whether the origin has heard its earlier keepers, and none of them can answer for the time before its restore.
-func (r *Registrar) RestoredUnwatched() bool {
+// Unwatched reports whether the origin has heard its earlier keepers, and nothing answers for the time before its start.
+func (r *Registrar) Unwatched() bool {
 	return r.unwatched.Load() && !r.mayHaveOldDisk() && !r.Freshness.Closed()
 }
 
-// seekWatcher works until the doubt has ended.
+// mayLackRevocation reports whether the earlier keepers' word is not enough for the stations either.
+// A revocation reaches them, unless they have been away for so long that the origin has forgotten them.
+func (r *Registrar) mayLackRevocation() bool {
+	return r.lacksRemembered() || r.unwatched.Load() && !r.metWatcher.Load() && -r.lastWatched() > membership.MinMemory
+}
+
+// seekWatcher works until the doubt has ended, and the BootNote says so.
 func (r *Registrar) seekWatcher(ctx context.Context) {
 	for tries := 0; r.unwatched.Load() && ctx.Err() == nil; {
 		switch {
-		case r.recovering.Load():
+		case r.recovering.Load() || r.lacksRemembered():
 			task.Sleep(ctx, r.Tick/30)
-		case r.readWatcher(ctx):
-			r.endUnwatched()
+		case r.originsHaveAll() || r.readWatcher(ctx):
+			r.unwatched.Store(false)
 			r.checkpointer.sign()
 		default:
 			tries++
-			task.Sleep(ctx, min(time.Duration(tries)*r.Tick/12, recoveryTicks*r.Tick)) // there may be none, and the origin needs its upload
+			again := r.Now() + min(time.Duration(tries)*r.Tick/12, recoveryTicks*r.Tick) // there may be none, and the origin needs its upload
+			for r.Now() < again && !r.originsHaveAll() && ctx.Err() == nil {
+				task.Sleep(ctx, r.Tick/12)
+			}
 		}
 	}
+	for ok := true; ok; ok = task.Sleep(ctx, r.Tick/3) {
+		if r.knowsEarlierRuns() {
+			r.remember(r.wholeCatalogue())
+			return
+		}
+	}
+}
+
+// originsHaveAll reports whether this origin has its own history, and that of the other if there is one.
+func (r *Registrar) originsHaveAll() bool {
+	_, report, inTouch := r.other()
+	return r.missedNothing() || r.hasOwnHistory() && inTouch && report.HasOwnHistory && r.standing().Read == report.Run
 }
 
 // readWatcher reports whether it has read a peer that would have heard of any new keeper, and then enough of the keepers.
@@ -73,6 +75,9 @@ func (r *Registrar) readWatcher(ctx context.Context) bool {
 		present, _ := r.View(nil)
 		stayed := r.stayedSince(ctx, present, since)
 		watched = len(stayed) > 0 && r.Gossip.Exchange(ctx, rpc.To(stayed[0])) == nil
+	}
+	if watched {
+		r.metWatcher.Store(true)
 	}
 	return watched && r.readAllButTwo(ctx, r.keepersSince(r.Now()-last))
 }

@@ -18,6 +18,8 @@ type Report struct {
 	Unchecked bool
 	// Unwitnessed says that it is Unchecked, and its disk knew too few keepers to ask.
 	Unwitnessed bool
+	// HasOwnHistory says that it is known to have all that it ever archived or decided.
+	HasOwnHistory bool
 	// Sole says that it has never known of another origin than the one that it reports to.
 	Sole bool
 	// Read is the other origin's run, once it has read that one's whole catalogue.

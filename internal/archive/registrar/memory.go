@@ -1,0 +1,117 @@
+package registrar
+
+import (
+	"sync"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/disk"
+)
+
+// BootNote is a place for a few bytes outside the data folder, which lasts until the computer restarts. So no rollback
+// brings back an earlier state of it, and it can show that the folder lacks nothing.
+type BootNote interface {
+	// Load returns nil if there is no note.
+	Load() []byte
+	// Store may remove the note if it cannot write it. It fails only if an earlier one stays in place.
+	Store(data []byte) error
+}
+
+const (
+	bootNoteMagic = "UMBN\x00\x00\x00\x01" // and the format's version
+	// notedFile is an empty file in each folder whose origin keeps a BootNote. Any other folder is new or is being upgraded, and is taken for whole.
+	notedFile = "noted"
+)
+
+// remembered is what the BootNote holds.
+type remembered struct {
+	_ struct{} `cbor:",toarray"`
+	// Heads covers what this origin has archived or decided since the note was begun.
+	Heads catalogue.Heads
+	// Whole says that it covers all that came before that too.
+	Whole bool
+	// Paired says that another origin may have added to it.
+	Paired bool
+}
+
+// memory is safe for concurrent use.
+type memory struct {
+	mu      sync.Mutex
+	note    BootNote
+	earlier remembered // at the start, or when the operator last vouched
+	now     remembered
+}
+
+// recall must come before the run's first checkpoint.
+func (r *Registrar) recall(note BootNote) {
+	var found remembered
+	err := codec.CheckFile(note.Load(), bootNoteMagic, &found)
+	first := !hasMark(r.FS, notedFile)
+	upgraded := first && r.lastCheckpoint() != 0 // any note is from a trial of the upgrade on a copy
+	r.metWatcher.Store(upgraded)
+	if r.Fresh || upgraded || err != nil {
+		found = remembered{Heads: r.Catalogue.Heads(), Whole: r.Fresh || first}
+	}
+	found.Whole = found.Whole && !r.lostDisk // such a folder may come from another computer
+	found.Paired = found.Paired || r.checkpointer.isPaired()
+	r.memory.note = note
+	r.resetMemory(found)
+	if first {
+		disk.WriteFile(r.FS, notedFile, nil) // if this fails, the next start tries again
+	}
+}
+
+func (r *Registrar) resetMemory(to remembered) {
+	r.memory.mu.Lock()
+	defer r.memory.mu.Unlock()
+	r.memory.earlier = to
+	r.storeMemory(to)
+}
+
+// storeMemory needs the lock.
+func (r *Registrar) storeMemory(now remembered) {
+	r.memory.now = now
+	err := r.memory.note.Store(codec.EncodeFile(bootNoteMagic, now))
+	if err != nil {
+		r.Log.Warn("remove this file before you restore the data folder from a snapshot", "err", err)
+	}
+}
+
+// wholeCatalogue is what to remember of a catalogue that is known to lack nothing.
+func (r *Registrar) wholeCatalogue() remembered {
+	return remembered{Heads: r.Catalogue.Heads(), Whole: true, Paired: r.checkpointer.isPaired()}
+}
+
+// remember adds to the note.
+func (r *Registrar) remember(more remembered) {
+	m := &r.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	merged := remembered{Whole: m.now.Whole || more.Whole, Paired: m.now.Paired || more.Paired}
+	if more.Heads.Ahead(m.now.Heads) || merged.Whole != m.now.Whole || merged.Paired != m.now.Paired {
+		merged.Heads = catalogue.Heads{}.Furthest(more.Heads).Furthest(m.now.Heads)
+		r.storeMemory(merged)
+	}
+}
+
+// rememberEntry must come before anybody is told that the entry holds.
+func (r *Registrar) rememberEntry(at catalogue.Position) {
+	r.remember(remembered{Heads: catalogue.Heads{at.Run: at.Index + 1}})
+}
+
+func (m *memory) atStart() remembered {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.earlier
+}
+
+// lacksRemembered reports whether the catalogue is known to lack something.
+func (r *Registrar) lacksRemembered() bool {
+	return r.memory.atStart().Heads.Ahead(r.Catalogue.Heads())
+}
+
+// hasOwnHistory reports whether the catalogue is known to have all that this origin ever archived or decided.
+func (r *Registrar) hasOwnHistory() bool { return r.memory.atStart().Whole && !r.lacksRemembered() }
+
+// missedNothing reports whether that is all that had been archived or decided at the start.
+func (r *Registrar) missedNothing() bool { return r.hasOwnHistory() && !r.memory.atStart().Paired }
