@@ -76,6 +76,7 @@ describes the product as it is today.
 - [Storing files in shelves](archive-shelves.md)
 - [Five copies, and halves for the night](archive-copies.md)
 - [Decisions that no origin can miss](sure-decisions.md)
+- [Telling a restart from a rollback](boot-note.md)
 - [Counting hosts that strangers reach](hosts-that-strangers-reach.md)
 - [One rule for every deletion](archive-deletion.md)
 - [Making room for new items, and not waiting for dead keepers](archive-room.md)

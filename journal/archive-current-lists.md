@@ -90,7 +90,7 @@ That schedule restores no origin, so it meets its limit only by chance of timing
 
 Four cases stay open. A snapshot of the whole disk looks like a restart, and so does a backup that was off, and asking after every restart that no keeper saw would meet everybody who switches off for the night.
 Keepers that were cut off together cannot tell that from the origin's death. And the peer's time is compared with the checkpoint's by the origin's clock, so a clock that was set back lets in a peer that came later.
-Only the first has a test.
+[A later design](boot-note.md) closed the first two, and replaced the file in the temporary folder.
 
 ## One keeper's word
 

@@ -1,0 +1,32 @@
+# Telling a restart from a rollback
+
+**The problem.** A snapshot of a whole disk looks like the disk itself. An origin that started on one, among keepers that had been off since, called its list current, and `rclone sync` deleted the later files.
+Keepers that it had forgotten when it revoked a station let that station in again. A copy of the folder was already doubted until a peer answered that had been on all the time. A plain restart was not, since that would ask something of everybody who switches off for the night.
+
+**The invariant.** Every start is in doubt until something answers for the time since the last checkpoint. That is a note which has outlived the process, a peer that has stayed on, or the operator.
+
+The note is in the temporary folder, under a name that changes when the computer restarts. It has the length of each log, and is written before anything is called archived or decided.
+A rollback of the data's volume leaves it ahead of the folder, which proves the loss. A rollback of the whole computer makes it void. It replaces two marks: one for a broadcast that had done nothing yet, and one that kept the doubt across restarts.
+
+| Option | Rollbacks that pass, of the four in the tests | Who must vouch |
+| --- | --- | --- |
+| Doubt only a copy, as before | 4 | Whoever restores with all keepers off |
+| Doubt every start, with no note | 2 | Whoever restarts all the programs together, as in every rehearsal |
+| A note that is begun only once the origin is sure | 2 | Whoever restarts the computer with all keepers off |
+| **A note that is always written, and says whether it is whole** | 1 | The same |
+| Believe no peer after the computer restarts (not built) | 0 | Everybody, after each power cut |
+
+The first, second and fourth rows were run, and the others are reasoned. The third was a wrong guess. An origin that is itself in doubt still revokes, and its note is then no proof that nothing is missing, but it still proves that something is.
+
+**Stations wait less than lists do.** A revocation is called sure only once the earlier keepers have it, unless they have been away for a day and are forgotten. So their word is enough for a disk that is under a day old.
+
+**Two origins** each answer for their own history. One that starts while the other is off is in doubt, whatever its note says.
+
+**An upgrade is taken at its word,** once. All programs restart for it, so otherwise every operator would have to vouch.
+
+**What stays.** Take a power cut that a keeper has watched from outside. Then take a snapshot from the same instant, after which that keeper was cut off while the origin went on with others, which are now off.
+The disk is the same, the computer has just started, and the keeper says the same. Only an origin that never recovers from a power cut without its operator is right in both, and it would refuse the stations in mid-eclipse.
+A snapshot with the machine's memory looks like a pause, so it would have to stop after each pause as well. The case stays a known issue, with its test.
+
+**Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed and,
+expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.
