@@ -120,6 +120,9 @@ func (lv live) reportRecovery(r *report.Report, viewers []viewer) {
 		rec.LastFaultS = max(rec.LastFaultS, f.AtS)
 	}
 	for _, v := range viewers {
+		if !v.wide && v.small != nil { // its line can carry only the small picture
+			v.process = v.inEitherPicture()
+		}
 		if behind := v.behindBy(liveLimit).minus(v.suspended); len(behind) > 0 {
 			back := behind[len(behind)-1].to
 			if took := back.Seconds() - rec.LastFaultS; took > rec.BackWithinS {

@@ -47,9 +47,16 @@ func (o *shownOffAir) outdates(s *chunk.Slice) bool {
 	return s.Run == o.run && s.Pos.Epoch() != o.epoch && !o.over && s.Time.Sub(o.To) < midChunk
 }
 
-// knowsOffAir reports whether the player has heard that a chunk was made while the broadcast was ended.
+// knowsOffAir reports whether the player, or that of the other picture, has heard that a chunk was made while the broadcast was ended.
 func (p *Player) knowsOffAir(c *chunk.Chunk) bool {
-	return p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment())
+	if p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment()) {
+		return true
+	}
+	if p.other == nil {
+		return false
+	}
+	onlyGuessed := p.other.offAir.epoch == 0 && p.Admitted() // see noteBeforeJoining
+	return !onlyGuessed && p.other.offAir.touches(c) || p.other.refused.Has(c.Run, c.Moment())
 }
 
 // Refuse takes the chunks that a bulletin with the given date names as made off air. One that names none changes nothing.

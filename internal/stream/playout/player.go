@@ -130,6 +130,10 @@ func (p *Player) WantFrom(now unit.Instant) unit.Instant {
 // for the seconds from where that has stopped, as far as they can still be played in time.
 func (p *Player) StandInFor(now unit.Instant, full *Player) {
 	p.other, full.other, p.resumeAt = full, p, 0
+	knowsBetter := p.Lateness(now) <= idleMarkValid || p.announced.run == full.announced.run && p.announced.at > full.announced.at
+	if full.Lateness(now) > giveUpAfter && p.announced.run != 0 && knowsBetter {
+		full.announced = p.announced // it may be asking nobody
+	}
 	if origin := full.Clock.Now(now); origin != 0 && full.Admitted() && !p.Admitted() && full.run == full.Clock.Run {
 		// A small chunk is signed only after its full one has ended.
 		p.resumeAt = max(full.signed.Add(3*midChunk), origin.Add(-keepAge))
@@ -263,7 +267,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.knowsOffAir(c) || p.other != nil && p.other.knowsOffAir(c) {
+	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.knowsOffAir(c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()
