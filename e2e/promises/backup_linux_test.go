@@ -53,6 +53,7 @@ func (w *world) advertise(flags ...string) {
 func (s *pair) fill() {
 	s.keepers = append(s.crowd(3, "keep", "--keep", "2GB", "--max-upload", "30Mbps"), s.crowd(2, "watch", "--keep", "2GB", "--max-upload", "30Mbps")...)
 	s.viewers = append(s.crowd(8, "watch", "--max-upload", "10Mbps"), s.keepers[3:]...)
+	s.addSavers()
 	clients := s.open()
 	s.runFetcher(clients)
 	s.runLister(clients)

@@ -20,9 +20,9 @@ import (
 	"github.com/vishvananda/netns"
 )
 
-// recorder is all that the test adds to the page. It posts each record of the documented event, in the form of /played.
+// recorder is all that the test adds to the page. It posts each record of the documented events, in the form of /played.
 const recorder = `let posted = Promise.resolve();
-addEventListener("umbra-played", ({detail: {bytes, ...line}}) => {
+for (const name of ["umbra-played", "umbra-played-small"]) addEventListener(name, ({detail: {bytes, ...line}}) => {
 	const body = new Blob([JSON.stringify({...line, size: bytes?.length}) + "\n", bytes ?? ""]);
 	posted = posted.then(() => fetch("record", {method: "POST", body}));
 });`
@@ -66,7 +66,7 @@ func (w *world) openBrowser(site string) *peer {
 	routes.Handle("GET /", http.FileServer(http.Dir(site)))
 	routes.HandleFunc("POST /record", func(_ http.ResponseWriter, request *http.Request) {
 		readPlayed(bufio.NewReader(request.Body), func(e event, _ []byte) {
-			w.write(func(now time.Duration) { e.at, l.from = now, min(l.from, now); l.events = append(l.events, e) })
+			w.write(func(now time.Duration) { e.at, l.from = now, min(l.from, now); w.note(l, e) })
 		})
 	})
 	go http.Serve(listener, routes)

@@ -299,6 +299,7 @@ func (r *record) judge() (v verdict) {
 	for _, l := range r.viewers() {
 		r.judgeOrder(&v, l)
 		r.judgeReports(&v, l)
+		r.judgeSmall(&v, l)
 	}
 	r.judgeClaims(&v)
 	r.judgeCopies(&v)

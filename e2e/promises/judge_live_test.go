@@ -65,7 +65,7 @@ func (r *record) judgeNumbers(v *verdict) {
 		contents[seq] = sum
 	}
 	for _, l := range r.lives {
-		for _, e := range l.chunks() {
+		for _, e := range l.onScreen().chunks() {
 			see(e.Seq, e.sha256, l)
 		}
 	}
@@ -81,13 +81,14 @@ func (r *record) judgeNumbers(v *verdict) {
 func (r *record) judgeReports(v *verdict, l *life) {
 	admitted, paired := l.admitted(), r.paired()
 	state, position, events := "joining", admitted, l.events
+	var newest uint64
 	wrongFor, said := map[string]time.Duration{}, map[string]bool{}
 	for t := l.from; t < min(l.to, r.end); t += step {
 		for ; len(events) > 0 && events[0].at <= t; events = events[1:] {
 			if e := events[0]; e.Event == "state" {
 				state = e.State
-			} else if e.Event == "chunk" {
-				position = r.sent[e.sha256].due
+			} else if e.Event == "chunk" && e.Seq >= newest { // one picture may come behind the other
+				position, newest = r.sent[e.sha256].due, e.Seq
 			}
 		}
 		awake := !l.paused.at(t) && !r.stalls.at(t)

@@ -13,7 +13,7 @@ import (
 func (w *world) recordPlayed(l *life, body io.ReadCloser) {
 	defer body.Close()
 	err := readPlayed(bufio.NewReader(body), func(e event, _ []byte) {
-		w.write(func(now time.Duration) { e.at = now; l.events = append(l.events, e) })
+		w.write(func(now time.Duration) { e.at = now; w.note(l, e) })
 		if e.Event == "chunk" {
 			tell(w.played)
 		}
@@ -52,7 +52,7 @@ func hash(bytes []byte) string {
 func (w *world) playing(peers ...*peer) (all bool) {
 	w.write(func(now time.Duration) {
 		all = !slices.ContainsFunc(peers, func(p *peer) bool {
-			return !slices.ContainsFunc(p.life.chunks(), func(e event) bool { return e.at > now-2*time.Second })
+			return !slices.ContainsFunc(p.life.wanted().chunks(), func(e event) bool { return e.at > now-2*time.Second })
 		})
 	})
 	return all

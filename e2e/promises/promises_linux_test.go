@@ -106,5 +106,29 @@ func TestShortageCostsThoseWatchingNothing(t *testing.T) {
 	time.Sleep(tellLimit + time.Second)
 	w.storm(*faultFor, late, kill, quit)
 	time.Sleep(liveLimit)
-	w.judge(w.judgeShortage)
+	w.judge(func(v *verdict) {
+		w.judgeShortage(v)
+		w.judgeSmallKept(v)
+	})
+}
+
+// Most of the audience waits on the small picture, which relays pass on. They fail, and so do those relays and both origins.
+func TestTheSmallPictureKeepsThePromisesThroughFaults(t *testing.T) {
+	s := newPair(t, "14Mbps")
+	relays := s.crowd(3, "watch", "--max-upload", "4Mbps")
+	s.waitUntilPlaying(relays...)
+	s.addSavers()
+	everybody := slices.Concat(relays, s.savers, s.crowd(14, "watch", "--max-upload", "100kbps"))
+	awaitPictures := func() {
+		s.waitForLives(s.now(), recoveryLimit, (*life).onScreen, everybody)
+	}
+	awaitPictures()
+	s.backUp(s.all...)
+	acting, _ := s.settle()
+	restart := kill.do(s.world, acting)
+	awaitPictures()
+	restart()
+	s.storm(*faultFor/2, slices.Concat(everybody, slices.Repeat(relays, 2), slices.Repeat(s.origins, 3)), kill, quit, rollBack, pause, partition)
+	awaitPictures()
+	s.judge(s.judgeNumbers)
 }

@@ -32,8 +32,9 @@ func (s *spans) set(t time.Duration, on bool) {
 
 // record is all that was sent, done and seen. The judge reads nothing else.
 type record struct {
-	sent      map[string]sent // by SHA-256
-	peers     []*history      // the first origin is first
+	sent      map[string]sent   // by SHA-256
+	fullOf    map[string]string // the SHA-256 of a full chunk, by that of its small one
+	peers     []*history        // the first origin is first
 	lives     []*life
 	claims    []claim
 	fetches   []fetch
@@ -67,6 +68,7 @@ type history struct {
 	stopped    spans // no process, or a frozen one
 	cut        spans // parted from the test's clients
 	lostDisk   spans // what it stored in these times is gone, since their ends
+	savesData  bool  // its user has chosen the small picture
 	keeps      bool  // it has pledged disk to the archive
 	shrunk     spans // its owner had asked it to retire, or had lowered its pledge
 	retired    spans // it had said that it has handed everything over, and was removed
@@ -80,11 +82,14 @@ type life struct {
 	previous *life  // whose disk it found as that left it
 	paused   spans
 	skew     time.Duration // how far its clock is ahead
-	events   []event       // of /played
+	events   []event       // of /played, about the full picture
+	small    []event
+	what     string // says what events holds, if that is something else
 }
 
 type event struct {
 	Event, State  string
+	Picture       string
 	Seq, From, To uint64
 	Size          int
 
@@ -171,7 +176,7 @@ func (r *record) paired() bool {
 }
 
 func (l *life) String() string {
-	return fmt.Sprintf("%s (started at %.1f s)", l.name, l.from.Seconds())
+	return fmt.Sprintf("%s (started at %.1f s%s)", l.name, l.from.Seconds(), l.what)
 }
 
 func (l *life) chunks() []event {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,17 +24,18 @@ func (w *world) judge(more func(*verdict)) {
 				w.t.Errorf("%s: %s", b.kind, b.evidence)
 			}
 		}
-		var played, promised int
+		var played, small, promised int
 		for _, l := range w.lives {
 			played += len(l.chunks())
+			small += len(l.inSmall().chunks())
 		}
 		for _, f := range w.fetches {
 			if w.promised(f) {
 				promised++
 			}
 		}
-		w.t.Logf("seed %d: %d processes, %d items sent, %d chunks played, %d claims, %d fetches (%d promised), %d lists, breaches %v",
-			*seed, len(w.lives), len(w.sent), played, len(w.claims), len(w.fetches), promised, len(w.listings), count)
+		w.t.Logf("seed %d: %d processes, %d items sent, %d chunks played and %d small ones, %d claims, %d fetches (%d promised), %d lists, breaches %v",
+			*seed, len(w.lives), len(w.sent), played, small, len(w.claims), len(w.fetches), promised, len(w.listings), count)
 		var excused time.Duration
 		for t := time.Duration(0); t < w.end; t += step {
 			if w.stalls.touch(t-liveLimit, t+liveLimit) {
@@ -65,9 +67,9 @@ func (w *world) saveLogs() {
 		log, _ := os.ReadFile(p.data + ".log")
 		var played strings.Builder
 		for _, l := range w.lives {
-			for _, e := range l.events {
+			for _, e := range slices.Concat(l.events, l.small) {
 				if l.history == p.history {
-					fmt.Fprintf(&played, "%.2f %s %s seq %d gap %d-%d due %v\n", e.at.Seconds(), e.Event, e.State, e.Seq, e.From, e.To, w.sent[e.sha256].due)
+					fmt.Fprintf(&played, "%.2f %s %s %s seq %d gap %d-%d due %v\n", e.at.Seconds(), e.Picture, e.Event, e.State, e.Seq, e.From, e.To, w.sent[e.sha256].due)
 				}
 			}
 		}

@@ -20,6 +20,7 @@ type show struct {
 	origin           *peer
 	source           *source
 	viewers, keepers []*peer
+	savers           []*peer // they watch the small picture, and must come back whenever the viewers must
 	stopClients      context.CancelFunc
 }
 
@@ -32,6 +33,7 @@ func newShow(t *testing.T) *show {
 		s.keepers = append(s.keepers, w.start(w.add("keep", host, "--keep", "2GB", "--max-upload", "10Mbps")))
 	}
 	s.viewers = append(w.crowd(10, "watch", "--max-upload", "10Mbps"), s.keepers[3:6]...)
+	s.addSavers()
 	ctx := s.open()
 	w.runFetcher(ctx)
 	w.runFetcher(ctx)
@@ -39,6 +41,14 @@ func newShow(t *testing.T) *show {
 	eventually(t, "an item to be archived", func() bool { return len(w.archived()) > 0 })
 	w.backUp(w.all...)
 	return s
+}
+
+func (s *show) addSavers() {
+	for range 2 {
+		p := s.add("watch", "", "--save-data")
+		p.savesData = true
+		s.savers = append(s.savers, s.start(p))
+	}
 }
 
 // newSmallShow has so many keepers, two viewers and a station.
@@ -58,7 +68,7 @@ var keeperArgs = []string{"--keep", "2GB", "--max-upload", "60Mbps"}
 
 // open starts the station once the viewers play. Its result ends with stopClients.
 func (s *show) open() (clients context.Context) {
-	s.waitUntilPlaying(s.viewers...)
+	s.waitUntilPlaying(slices.Concat(s.viewers, s.savers)...)
 	clients, s.stopClients = context.WithCancel(s.ctx)
 	s.runStation(clients, "east")
 	return clients
@@ -75,15 +85,19 @@ func (s *show) waitForSource() (fed time.Duration) {
 
 // waitForResume wants every viewer to play within limit of a time.
 func (s *show) waitForResume(since, limit time.Duration) {
-	s.waitForViewers(since, limit, s.viewers...)
+	s.waitForViewers(since, limit, slices.Concat(s.viewers, s.savers)...)
 }
 
 func (s *show) waitForViewers(since, limit time.Duration, viewers ...*peer) {
+	s.waitForLives(since, limit, (*life).wanted, viewers)
+}
+
+func (s *show) waitForLives(since, limit time.Duration, pictures func(*life) *life, viewers []*peer) {
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		var v verdict
 		s.write(func(time.Duration) {
 			for _, p := range viewers {
-				s.judgeResumed(&v, p.life, since, limit)
+				s.judgeResumed(&v, pictures(p.life), since, limit)
 			}
 		})
 		if len(v) == 0 {

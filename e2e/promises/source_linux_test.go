@@ -14,6 +14,8 @@ import (
 const (
 	chunkBytes = 250_000 // 2 Mbps
 	pieces     = 5
+	// smallPercent of each chunk's bytes are sent as its small chunk, which makes 300 kbps.
+	smallPercent = 15
 )
 
 // source feeds an origin as an encoder would. What falls due while it cannot
@@ -96,7 +98,10 @@ func (w *world) openSource(origin *peer) net.Conn {
 
 func (w *world) sendChunk(conn net.Conn, origin *peer, s sent) error {
 	size, body := len(s.bytes), httputil.NewChunkedWriter(conn)
-	_, err := fmt.Fprintf(body, `{"event":"chunk","size":%d}`+"\n", size)
+	small := s.bytes[:size*smallPercent/100]
+	smallSum, fullSum := hash(small), hash(s.bytes)
+	w.write(func(time.Duration) { w.fullOf[smallSum] = fullSum })
+	_, err := fmt.Fprintf(body, `{"event":"chunk","picture":"small","size":%d}`+"\n%s"+`{"event":"chunk","size":%d}`+"\n", len(small), small, size)
 	for i := 0; i < pieces && err == nil; i++ {
 		time.Sleep(s.due + time.Duration(i)*time.Second/(pieces-1) - w.now())
 		if _, err = body.Write(s.bytes[i*size/pieces:][:size/pieces]); err == nil && i == 1 {

@@ -60,7 +60,7 @@ func newWorld(t *testing.T, originArgs ...string) *world {
 	t.Parallel()
 	name := sha256.Sum256([]byte(t.Name()))
 	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
-	w.record = record{sent: map[string]sent{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, withdrawn: map[string]span{}, end: forever}
+	w.record = record{sent: map[string]sent{}, fullOf: map[string]string{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, withdrawn: map[string]span{}, end: forever}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.ctx, w.clients = ctx, w.host(250)
 	t.Cleanup(func() {
@@ -185,7 +185,7 @@ func (w *world) start(p *peer) *peer {
 		}
 	})
 	if p.role == "watch" {
-		played, err := http.Get("http://" + p.http + "/played")
+		played, err := http.Get("http://" + p.http + "/played?pictures=all")
 		must(w.t, err)
 		w.workers.Go(func() { w.recordPlayed(l, played.Body) })
 	}
