@@ -18,9 +18,9 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 	cmd.Env = append(cmd.Env, "TMPDIR="+t.TempDir())
 	demo := startNode(t, cmd)
 	var ready struct {
-		Depth            int
-		Origin, Site     string
-		Viewers, Keepers []string
+		Depth               int
+		Origin, Site, Small string
+		Viewers, Keepers    []string
 	}
 	must(t, json.Unmarshal([]byte(demo.stdout.String()), &ready))
 	if ready.Depth < 3 || len(ready.Viewers) != 20 || len(ready.Keepers) != 4 {
@@ -29,6 +29,7 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 	for _, page := range ready.Viewers {
 		(&node{process: demo.process, Ready: daemon.Ready{HTTP: page}}).waitState("live")
 	}
+	nextSmall(t, followSmall(t, ready.Small))
 	// This browser connects to nobody, as Firefox does not on loopback.
 	p := openBrowser(t)
 	p.prepare("RTCPeerConnection.prototype.setRemoteDescription = async () => {}")
@@ -38,7 +39,7 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 		return address == demo.HTTP
 	})
 	demo.kill()
-	for _, page := range slices.Concat(ready.Viewers, ready.Keepers, []string{ready.Origin}) {
+	for _, page := range slices.Concat(ready.Viewers, ready.Keepers, []string{ready.Origin, ready.Small}) {
 		eventually(t, page+" to close", func() bool {
 			response, err := http.Head(page)
 			if err == nil {

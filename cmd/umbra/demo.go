@@ -18,7 +18,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run an origin, 20 viewers and 4 keepers on this machine",
 		Long: "Runs an origin that plays a built-in eclipse, 20 viewers and 4 keepers, each\n" +
 			"its own process, and opens a page in which your browser joins them as one more\n" +
-			"viewer. Nothing leaves this machine, and Ctrl+C removes it all.",
+			"viewer. A further one plays the small picture. Nothing leaves this machine, and\n" +
+			"Ctrl+C removes it all.",
 		Args: cobra.NoArgs,
 	}
 	var output outputFlags
@@ -39,6 +40,7 @@ func newDemoCommand() *cobra.Command {
 			output.announce(cmd.OutOrStdout(), r, greeting{cmp.Or(r.Site, own(r.HTTP)), [][2]string{
 				{"Watch in a browser", r.Site},
 				{fmt.Sprintf("A program's player, %d hops down", r.Depth), own(r.HTTP)},
+				{"The small picture", own(r.Small)},
 				{"Console", r.Console},
 				{"A keeper", own(r.Keepers[0])},
 				{"Link", r.Link},

@@ -41,6 +41,7 @@ type Ready struct {
 	Site    string   `json:"site,omitempty"` // the page that needs no install
 	HTTP    string   `json:"http"`           // the player of the deepest viewer
 	Depth   int      `json:"depth"`          // of that viewer
+	Small   string   `json:"small"`          // the player of one more viewer, which has chosen the small picture
 	Console string   `json:"console"`
 	Origin  string   `json:"origin"`
 	Link    string   `json:"link"`
@@ -105,6 +106,11 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 				keeperPorts = append(keeperPorts, p.Listen)
 			}
 		}
+		saver, err := all.start(ctx, "small-viewer", "watch", origin.Link, "--save-data")
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		ready.Small, ready.Tokens[saver.HTTP] = saver.HTTP, saver.Token
 		for deadline := time.Now().Add(playTimeout); !pickDeepest(ctx, &ready) && time.Now().Before(deadline); {
 			if !wait.For(ctx, 200*time.Millisecond) {
 				return nil
@@ -113,7 +119,6 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 		if !page.ready.Load() {
 			fmt.Fprintln(all.log, "Compiling the page's WebAssembly. The first time, that can take a minute.")
 		}
-		var err error
 		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ","), ready.HTTP); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)
 		}
