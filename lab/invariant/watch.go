@@ -124,6 +124,10 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer
+	case *wire.Openings: // they bring the other picture's permits
+		for i := 0; i < len(m.List) && w.twin != nil; i++ {
+			w.twin.issued.addSingles(now, w.twin.self, []wire.Offer{m.List[i].Offer})
+		}
 	case *wire.Stamp, *wire.PlainStamp:
 		w.stamped = w.stampedBefore // that was another peer's answer
 	case *wire.Reply, *wire.Leave, *wire.Bye:

@@ -256,6 +256,14 @@ func (q *question) restock() {
 	}
 }
 
+// lacking returns the classes whose joiners are told to wait if the desk has nothing for them, and are not sent on.
+func (d *Desk) lacking() wire.ReachClasses {
+	if d.Node.Small() {
+		return d.Node.Closed()
+	}
+	return d.Node.Position.Short
+}
+
 func (q *question) answerJoiner(w *wire.Welcome) {
 	closed, admits := q.Node.Closed(), true
 	j := q.joiner
@@ -266,7 +274,9 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 		q.Gate.greet(q.now, w, &j)
 		closed, admits = q.Gate.judge(q.now, q.Subtree.Pool.Stock(), j)
 	}
-	if served := nat.ServedBy(&q.asker); q.ask.Slots > 0 && served.Has(q.class) {
+	if q.Node.Small() && admits && !q.Hold.On() && q.Node.Bulletins.Newest.Enough.Has(q.class) {
+		w.Offers = q.forFirstPicture(closed)
+	} else if served := nat.ServedBy(&q.asker); q.ask.Slots > 0 && served.Has(q.class) {
 		w.Offers = q.forRelay(closed &^ served)
 	} else if admits && !q.Hold.On() {
 		w.Offers = q.forLeaf(closed)
@@ -274,7 +284,7 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 	// Unless the class is short, there is room elsewhere. But that is only the summaries' word, so the origin queues a joiner that comes back.
 	bulletin, first := q.Node.Bulletins.Signed, !q.ask.Self.Addr.IsValid()
 	ended := bulletin != nil && bulletin.Ended
-	if q.emptyHanded = len(w.Offers) == 0; q.emptyHanded && !ended && !q.Node.Closed().Has(q.class) && (q.Gate == nil || first && !j.crowded && q.Gate.Spare() > tuning.MostEntryRoom) {
+	if q.emptyHanded = len(w.Offers) == 0; q.emptyHanded && !ended && !q.lacking().Has(q.class) && (q.Gate == nil || first && !j.crowded && q.Gate.Spare() > tuning.MostEntryRoom) {
 		w.Verdict = wire.Referred
 		return
 	}

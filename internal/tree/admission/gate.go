@@ -145,10 +145,12 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		a.hearsay = max(0, a.held-int(proved*share))
 		starved := max(stock[class], int(totals.Room)/tuning.RoomPerPermit) <= a.held
 		few := 2*a.held + tuning.ShortMargin // needs do not count, because most are only late
+		beyond := int(totals.Room) - tree.Pool.Doubted(class) - a.held - below - g.Withheld - tuning.SurplusMargin
 		a.held += g.Withheld
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held
+				beyond -= min(n.held, 1)
 			}
 		}
 		if people := int(totals.Viewers) + a.waiters(); people > most {
@@ -173,11 +175,10 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		if a.short && stock[class] <= a.held+a.waiters()+tuning.ShortMargin/2 || totals.Room < min(totals.Viewers, t.Size)/tuning.ViewersPerFreeSlot {
 			p.Scarce |= class.Set()
 		}
-		beyond := int(totals.Free) - tree.Pool.Doubted(class) - a.held - tuning.SurplusMargin
 		if g.twoPictures && beyond > 0 {
 			g.Surplus |= class.Set()
 		}
-		if g.twoPictures && beyond > a.listed {
+		if g.Surplus.Has(class) && int(totals.Free) > a.listed {
 			g.Enough |= class.Set()
 		}
 		if a.tight {
@@ -250,6 +251,9 @@ func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (close
 		if j.waited >= tuning.HearsayHolds {
 			beyond += g.classes[class].hearsay
 		}
+		if g.Surplus.Has(class) {
+			beyond = max(1, stock[class])
+		}
 		if beyond <= 0 {
 			closed |= class.Set()
 		}
@@ -275,6 +279,9 @@ func (g *Gate) closedToWaiters(now unit.Instant, stock wire.ByClass[int], waited
 		held := a.held
 		if waited >= tuning.HearsayHolds {
 			held -= a.hearsay
+		}
+		if g.Surplus.Has(class) {
+			held = -1
 		}
 		if a.queue.longest(now) > waited {
 			held += min(a.queue.all.others, frontSize)

@@ -28,6 +28,14 @@ func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
 	return offers
 }
 
+// forFirstPicture returns permits for a joiner that has no picture, and no time to ask again.
+func (q *question) forFirstPicture(closed wire.ReachClasses) (offers []wire.Offer) {
+	for range wire.MaxOffers - 1 {
+		offers = q.take(offers, closed, true)
+	}
+	return offers
+}
+
 // forDesk returns batches of permits for another entry peer.
 func (q *question) forDesk() (batches []wire.Offer) {
 	for range wire.MaxOffers {

@@ -20,6 +20,10 @@ func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Wa
 		w.Spared |= wire.StrictIPv4.Set()
 	}
 	w.Evenly = st.node.Position.Short&^w.Closed != 0 && !w.First
+	if st.node.Small() {
+		w.Lot, w.Via = st.node.Rand, st.node.Conns.NAT.Self().Addr
+		w.Backstop = len(offers) > 0
+	}
 	if o, ok := st.Pool.Take(now, w); ok {
 		offers = append(offers, o)
 	}

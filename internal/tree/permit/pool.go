@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -193,6 +194,12 @@ type Want struct {
 	Evenly bool
 	// First says that the asker comes before other joiners, so it may have a permit that has been passed on.
 	First bool
+	// Lot, if it is not nil, chooses by chance, and numbers the permit by chance. Desks that share a batch then seldom give out the same slot, and never the same permit.
+	Lot *rand.Rand
+	// Via, with Lot, is an introducer that the asker is connected to already.
+	Via netip.AddrPort
+	// Backstop, with Lot, says that the asker will use the permit only if another fails.
+	Backstop bool
 	// Batch asks for the key to a handful, for another entry peer to hand out.
 	Batch bool
 	// Except lists the offers that the asker has already.
@@ -215,7 +222,13 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 		if b.doubted {
 			cost += 1 << 20
 		}
-		if w.Evenly {
+		switch {
+		case w.Lot != nil:
+			cost -= 16*min(left, 6) + w.Lot.IntN(48) - 6*int(b.Depth)
+			if b.Via == w.Via || !b.Features.Has(wire.Browser) {
+				cost -= 24
+			}
+		case w.Evenly:
 			cost -= left
 		}
 		if (best == nil || cost < bestCost) && match(b) {
@@ -239,7 +252,14 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 		best.passed, best.lent = o.Free, true
 		return o, true
 	}
-	return best.give(now, tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact)), true
+	o := best.give(now, tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact))
+	if w.Lot != nil {
+		o.Permit = Single(best.Permit, uint16(w.Lot.Uint32()))
+		if w.Backstop && w.Lot.IntN(3) > 0 {
+			best.given--
+		}
+	}
+	return o, true
 }
 
 // TakeOpening hands out one permit for a viewer of which only the class is known, so w has no asker.

@@ -200,7 +200,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	}
 	n := a.u.node
 	purpose, wanted := a.purpose()
-	if !wanted {
+	if !wanted || a.u.standing.quiet(now) {
 		a.origin, a.entry, a.firstOpen, a.referrals, a.spread = turn{}, turn{}, 0, 0, false
 		return unit.Never
 	}

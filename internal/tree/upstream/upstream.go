@@ -293,6 +293,9 @@ func (u *Upstream) Round(now unit.Instant) {
 	totals := u.claim.totals(now)
 	u.indoors.feeder.AddTo(&totals)
 	u.down.Subtree.Update(now, totals)
+	if u.node.Small() {
+		u.down.Subtree.SetOwnWait(now, u.twin.standing.figures(now))
+	}
 	var climber *wire.Rank
 	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && !u.node.Narrow && u.node.Uplink.Capacity() != 0 {
 		climber = new(u.claim.rank(now))
