@@ -68,6 +68,8 @@ type Traffic struct {
 	Full int64
 	// StreamFrom is the stream data delivered to the host, by sending host.
 	StreamFrom map[int]int64
+	// StreamDatagrams counts the datagrams of that data in the same way.
+	StreamDatagrams map[int]int64
 	// Pings is what the uplink's queue would have added to each of the
 	// household's pings, about ten a second.
 	Pings []time.Duration
@@ -207,19 +209,21 @@ func (p *port) download(b *bundle) bool {
 
 // countDelivered notes who sent the stream data in a bundle.
 func (p *port) countDelivered(b *bundle, kindOf *kindTable) {
-	var stream int
+	var stream, datagrams int
 	for at, payload := 0, b.payload(); at < len(payload); at += b.segment {
 		if datagram := payload[at:min(at+b.segment, len(payload))]; kindOf.of(datagram, b.isTCP) == Stream {
 			stream += len(datagram) + b.headerBytes()
+			datagrams++
 		}
 	}
 	if stream == 0 {
 		return
 	}
 	if p.traffic.StreamFrom == nil {
-		p.traffic.StreamFrom = map[int]int64{}
+		p.traffic.StreamFrom, p.traffic.StreamDatagrams = map[int]int64{}, map[int]int64{}
 	}
 	p.traffic.StreamFrom[b.sender] += int64(stream)
+	p.traffic.StreamDatagrams[b.sender] += int64(datagrams)
 }
 
 // pingEvery shares no rhythm with the chunks. maxPings bounds those kept.

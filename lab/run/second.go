@@ -5,6 +5,7 @@ package run
 import (
 	"fmt"
 
+	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/fabric"
 	"umbra/lab/part"
@@ -14,6 +15,9 @@ const (
 	bytesPerMegabit = 1e6 / 8
 	progressEvery   = 10 // seconds
 )
+
+// streamHeaders is what the lane, UDP and IPv4 add to each datagram of the stream.
+var streamHeaders = int64((&wire.Packet{Data: wire.Data{Count: 1}}).Size())
 
 // takeSecond shares out one machine's measurements of one second.
 func (c *conductor) takeSecond(from *machine, s *part.Second) {
@@ -26,7 +30,7 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 		h := c.world.hosts[t.Host]
 		h.stream = t.StreamFrom
 		for sender, bytes := range t.StreamFrom {
-			c.checker.SawDownload(check.HostID(sender), check.HostID(t.Host), check.Due(s.Index), bytes)
+			c.checker.SawDownload(check.HostID(sender), check.HostID(t.Host), check.Due(s.Index), bytes-streamHeaders*t.StreamDatagrams[sender])
 		}
 		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
 		if t.Host == int(check.OriginHost) {
