@@ -17,6 +17,6 @@ for (const name of ["umbra-played", "umbra-played-small"]) {
 
 addEventListener("umbra-status", (event) => {
   const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
-  const page = { label: document.getElementById("state")?.textContent, frames: video.getVideoPlaybackQuality().totalVideoFrames };
+  const page = { label: document.getElementById("state")?.textContent, building: document.getElementById("building")?.textContent, frames: video.getVideoPlaybackQuality().totalVideoFrames };
   sendLine({ status: { .../** @type {CustomEvent<Status>} */ (event).detail, page } });
 });

@@ -60,6 +60,7 @@ type Status struct {
 
 	// Each of these is present only on the roles that have it.
 	Showing      *Showing      `json:"showing,omitempty"`
+	Indoors      Indoors       `json:"indoors,omitzero"`
 	Origin       *Origin       `json:"origin,omitempty"`
 	Backup       *Backup       `json:"backup,omitempty"`
 	Directing    *Directing    `json:"directing,omitempty"`
@@ -85,6 +86,15 @@ type Showing struct {
 
 func showingOf(s pictures.Showing) *Showing {
 	return &Showing{s.Picture, s.Why, s.State, s.Lag.Seconds(), s.Offered, s.SavesData}
+}
+
+// Indoors is what a viewer shares with other screens on its local network.
+type Indoors struct {
+	Screens   int  `json:"screens"`
+	Fed       bool `json:"fed"`
+	Feeds     int  `json:"feeds"`
+	Unreached bool `json:"unreached"`
+	NoRelay   bool `json:"no_relay"`
 }
 
 // Traffic is what a volunteer has sent and received in this calendar month, and the cap on that, or 0.
@@ -175,6 +185,7 @@ func StatusOf(p peer.Status) Status {
 		Parent:       nameOf(p.Parent),
 		AlsoFrom:     namesOf(p.AlsoFrom),
 		SmallParent:  nameOf(p.SmallParent),
+		Indoors:      Indoors{p.Indoors.Screens, p.Indoors.Fed, p.Indoors.Children, p.Indoors.Unreached, p.Indoors.NoRelay},
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
 		Children:     make([]Child, len(p.Children)),

@@ -142,7 +142,7 @@ func (n *node) obey(message js.Value) {
 // limitUpload follows the user's choice, the stream's rate, and what the carrier has learnt about the browser and its line.
 func (n *node) limitUpload(now unit.Instant) {
 	limit := tuning.WatchingUpload
-	if n.willing && n.carrier.CanRelay() && n.carrier.Carries(n.viewer.Full.Rate()) {
+	if n.willing && n.carrier.CanFeed() && n.carrier.Carries(n.viewer.Full.Rate()) {
 		limit = 0
 	}
 	if limit != n.limit {

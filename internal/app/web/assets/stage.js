@@ -1,5 +1,6 @@
 // The part of the viewer's page that is the same whether umbra runs as a program or in the page itself.
 
+import { showBuilding } from "./building.js";
 import { captionsOf } from "./captions.js";
 import { fill, find, make, say, setAttribute, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
@@ -78,10 +79,11 @@ function showStage({ picture, describe, keepers }) {
 /** @param {Status} status @param {string} staying what a person does to stay */
 function showCarrying(status, staying) {
   const carried = Math.max(0, status.subtree.size - 1);
+  const children = status.children.length + (status.indoors?.feeds ?? 0);
   write({
     "carrying": carried ? `You are carrying ${plural(carried, "person", "people")}` : "Nobody to carry yet",
     "carrying-detail": carried
-      ? `You pass the stream to ${count(status.children.length)}${carried > status.children.length ? ", and they pass it on" : ""}. ${staying}, and they keep their view.`
+      ? `You pass the stream to ${count(children)}${carried > children ? ", and they pass it on" : ""}. ${staying}, and they keep their view.`
       : "Viewers pass the stream to each other. When someone needs it and you have upload to spare, you will too.",
     "audience": status.audience ? count(status.audience) : "–",
     "depth": status.depth ? count(status.depth) : "–",
@@ -99,6 +101,7 @@ export function openStage(view) {
   video.addEventListener("playing", () => showStage(view));
   return (status, warnings) => {
     latest = status;
+    showBuilding(status);
     showWarnings(warnings ? { warnings } : status);
     if (status) {
       // What passed before the first picture, such as during a visit to the replay, was not lost on the way.

@@ -328,8 +328,11 @@ func (c *Carrier) Traits() nat.Traits {
 	return nat.Traits{Browser: true, Symmetric: c.symmetric, ChannelOnly: !c.receivesRTP, OverTCP: c.overTCP}
 }
 
-// CanRelay reports whether the browser can feed others. It can change, as the carrier learns about the line.
+// CanRelay reports whether the browser can feed others over its line. It can change, as the carrier learns about the line.
 func (c *Carrier) CanRelay() bool { return c.sendsRTP && !c.overTCP }
+
+// CanFeed reports whether the browser can feed anybody, if only its neighbours on the LAN.
+func (c *Carrier) CanFeed() bool { return c.sendsRTP }
 
 // Carries reports whether one connection can send a stream of that rate. A measurement would not show it, as a burst leaves at once.
 func (c *Carrier) Carries(stream unit.Rate) bool { return !c.paced || stream <= maxPacedStream }
