@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/site"
 	"umbra/internal/archive"
@@ -52,6 +53,8 @@ type status struct {
 	Slots                 int
 	Reach                 string
 	Archive               archive.Status
+	Indoors               httpapi.Indoors
+	Page                  struct{ Building string } // what a browser's page says
 }
 
 func (w *world) addPeer(name string, l line) *peer { return w.addPeerOn(name, w.addHost(l)) }
