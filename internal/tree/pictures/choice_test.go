@@ -230,3 +230,16 @@ func TestSavingDataGivesTheFullPlaceUpAndMissesNoSecond(t *testing.T) {
 	h.expect(chunk.Full, "")
 	h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
 }
+
+func TestAQueuedViewerFindsItsLineSlowWithoutAFullSlot(t *testing.T) {
+	h := newHome(t, 1500*unit.Kbps)
+	h.run(0.03) // the first answer tells of the small picture
+	h.cutsFull = true
+	h.run(15)
+	h.cutsFull = false
+	h.run(60)
+	h.expect(chunk.Small, SlowLine)
+	if h.fullSlot != 0 {
+		t.Errorf("it held a full slot for %v", h.fullSlot)
+	}
+}
