@@ -41,6 +41,9 @@ type Node interface {
 // lookEvery is how often a relay's children are counted if nothing happens. A relay needs one round to act on a new upload figure.
 const lookEvery = 2 * tuning.SlowRound
 
+// heldSlots is how many free slots a relay may be holding for a displaced peer that is on its way.
+const heldSlots = 1
+
 // Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
 type Watch struct {
 	values *tuning.Values
@@ -118,7 +121,8 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case *wire.Report:
 		if m.Summary != nil {
-			w.self, w.room = m.Summary.Self.ID, int(m.Summary.Self.Room)
+			w.self = m.Summary.Self.ID
+			w.room = max(int(m.Summary.Self.Free), int(m.Summary.Self.Room)-heldSlots)
 			w.issued.addBatches(now, w.self, m.Summary.Free)
 		}
 	case *wire.Welcome:
@@ -171,7 +175,7 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 	w.leases.follow(s)
 	w.rate = s.Rate
 	if s.Origin.Run != 0 {
-		w.room = s.SafeSlots - len(s.Children)
+		w.room = s.SafeSlots - len(s.Children) - heldSlots
 	}
 	var urgent []*lease
 	madeRoom := false

@@ -170,7 +170,7 @@ func (p *process) alter(traits director.Traits, origin netip.AddrPort) {
 		does := func(a scenario.Action) bool { return slices.Contains(traits.Misbehaviours, a) }
 		p.rogue.Set(misbehave.Switches{
 			Tamper: does(scenario.Tamper), Withhold: does(scenario.Withhold), Boast: does(scenario.Boast), Squat: does(scenario.Squat),
-			Mislead: does(scenario.Mislead), Ignore: does(scenario.Ignore), Delay: does(scenario.Delay),
+			Mislead: does(scenario.Mislead), Ignore: does(scenario.Ignore), Delay: does(scenario.Delay), Relabel: does(scenario.Relabel),
 		})
 	}
 	p.advance()
