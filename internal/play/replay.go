@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
 
@@ -39,6 +38,7 @@ type Entry struct {
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped, or its pictures may have paused.
+// Both also read the two chunks at a change of runs that they depend on.
 type Replay struct {
 	Entries []Entry // in the show's order
 	// Listed, unless it is nil, holds those of them that the playlist is to have.
@@ -51,6 +51,8 @@ type Replay struct {
 	// These are for one request.
 	read    map[uint64]media.Content
 	indexes map[uint64]int // in Entries, by Seq
+	// joined reports whether one run's chunk goes on from the last picture of another's.
+	joined func(last, next uint64) bool
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -58,6 +60,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for i, e := range rp.Entries {
 		rp.indexes[e.Seq] = i
 	}
+	rp.joined = rp.joinFinder(r.Context())
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return
@@ -95,7 +98,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (rp Replay) closeHole(ctx context.Context, seg *media.Segment, i, key int) {
 	soundLeads := len(seg.Audio) > 0 && seg.Video[0].DTS-seg.Audio[0].DTS >= leastHole
 	if soundLeads || key == i-1 || rp.step(i) >= (media.Second+leastHole).Duration() { // the keyframe's chunk has been read anyway
-		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
+		if before, err := rp.aligned(ctx, i-1, key); err == nil {
 			if seg.Follow(&media.Segment{Video: before.Video}); seg.Hole >= leastHole {
 				*seg = seg.WithoutHole()
 			}
@@ -131,13 +134,12 @@ func (rp Replay) statesSound(r *http.Request, seg *media.Segment, i int, first b
 	return before != "" && before != own
 }
 
-// follows reports whether no chunk is missing just before entry i. An origin that goes on in a new epoch keeps its places and its timestamps.
+// follows reports whether no picture is missing just before entry i.
 func (rp Replay) follows(i int) bool {
 	if i <= 0 || i >= len(rp.Entries) {
 		return false
 	}
-	last, next := rp.Entries[i-1].Seq, rp.Entries[i].Seq
-	return next == last+1 || chunk.Follows(last, next) && chunk.SameOrigin(last, next) && !rp.Entries[i].Keyframe
+	return rp.countsOn(i) || rp.changesRun(i) && !rp.Entries[i].Keyframe && rp.joined(rp.Entries[i-1].Seq, rp.Entries[i].Seq)
 }
 
 // step returns the time from the entry before i to i, or zero if the stream broke or paused there.
@@ -191,7 +193,7 @@ func (rp Replay) keyframeOf(i int) int {
 
 // resumes reports whether entry i starts an unbroken stretch of the replay.
 func (rp Replay) resumes(i int) bool {
-	return rp.Entries[i].Keyframe && (rp.Entries[i].Break || rp.step(i) == 0 || rp.keyframeOf(i-1) < 0)
+	return rp.Entries[i].Keyframe && (rp.Entries[i].Break || rp.step(i) == 0 || !rp.hasOwnKeyframe(i-1))
 }
 
 // ends reports whether entry i is the last of an unbroken stretch.
@@ -277,15 +279,15 @@ func (rp Replay) segment(ctx context.Context, i, key int, first, last bool) (*me
 	if settings == nil {
 		return nil, fmt.Errorf("chunk %d does not start with a keyframe", rp.Entries[key].Seq)
 	}
-	if i != key {
-		if content, err = rp.content(ctx, rp.Entries[i].Seq); err != nil {
-			return nil, err
-		}
+	content, err = rp.aligned(ctx, i, key)
+	if err != nil {
+		return nil, err
 	}
+	content = rp.upToNextRun(ctx, i, content)
 	seg := media.Standalone(content, *settings, last)
 	// Where the sound has stopped, the silence must go on from it with no hole. Without the chunk before, the hole stays.
 	if len(content.Audio) == 0 && settings.Audio != (media.Audio{}) && !first {
-		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
+		if before, err := rp.aligned(ctx, i-1, key); err == nil {
 			seg.JoinSound(media.Standalone(before, *settings, false))
 		}
 	}

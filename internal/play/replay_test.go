@@ -2,7 +2,6 @@ package play
 
 import (
 	"context"
-	"fmt"
 	"net/http/httptest"
 	"regexp"
 	"slices"
@@ -11,7 +10,8 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
-	"umbra/lab/knownbug"
+	"umbra/internal/stream/media"
+	"umbra/lab/recut"
 )
 
 // replayOf has count keyframe chunks, step apart.
@@ -78,15 +78,50 @@ func TestAReplayKeepsTheSecondsAfterAnOriginMovedAboveARivalBetweenKeyframes(t *
 	}
 }
 
+func replayOfCuts(t *testing.T, cuts []recut.Cut) (replay Replay) {
+	chunks := map[uint64][]byte{}
+	for i, cut := range cuts {
+		chunks[cut.Seq(i)] = cut.Chunk(t)
+		replay.Entries = append(replay.Entries, Entry{Seq: cut.Seq(i), Time: epoch.Add(time.Duration(cut.From) * time.Second / 10), Keyframe: cut.From%10 == 0})
+	}
+	replay.Load = func(_ context.Context, seq uint64) ([]byte, error) { return chunks[seq], nil }
+	return replay
+}
+
 func TestAReplayKeepsASecondThatTheOtherOriginGaveBetweenKeyframes(t *testing.T) {
-	replay := replayOf(t, 6, time.Second)
-	for i := range replay.Entries {
-		replay.Entries[i].Seq, replay.Entries[i].Keyframe = chunk.Number(1, uint32(100+i)), i%4 == 0
+	source, _ := media.Parse(recut.Cut{To: 30}.Chunk(t))
+	samePicture := func(a, b media.Frame) bool { return slices.Equal(a.Data, b.Data) }
+	for name, cuts := range recut.Takeovers {
+		replay := replayOfCuts(t, cuts)
+		var pictures []media.Frame
+		for stretch := range strings.SplitSeq(replay.fetch("replay.m3u8"), "DISCONTINUITY\n") {
+			var video, sound []media.Frame
+			for _, file := range regexp.MustCompile(`(?m)^\d.*\.m4s$`).FindAllString(stretch, -1) {
+				data := replay.fetch(file)
+				got, err := media.Parse(append(media.Head(nil, false), data[strings.Index(data, "moof")-4:]...))
+				if err != nil {
+					t.Fatal(err)
+				}
+				video, sound = append(video, got.Video...), append(sound, got.Audio...)
+			}
+			for _, track := range [][]media.Frame{video, sound} {
+				for i, f := range track[1:] {
+					if off := (f.DTS - track[i].DTS - track[i].Length).Duration(); off.Abs() > 2*time.Millisecond {
+						t.Errorf("if %s, the timestamps jump by %v", name, off)
+					}
+				}
+			}
+			pictures = append(pictures, video...)
+		}
+		if !slices.EqualFunc(pictures, source.Video, samePicture) {
+			t.Errorf("if %s, the replay has %d pictures, which are not the source's %d", name, len(pictures), len(source.Video))
+		}
 	}
-	replay.Entries[2].Seq = chunk.Number(2, 102)
-	var seen error
-	if count := strings.Count(replay.fetch("replay.m3u8"), ".m4s"); count != 6 {
-		seen = fmt.Errorf("it lists %d of 6 seconds", count)
+}
+
+func TestAReplayWaitsForAKeyframeIfPicturesAreMissingAtATakeover(t *testing.T) {
+	replay := replayOfCuts(t, []recut.Cut{{Epoch: 1, To: 3}, {Epoch: 2, From: 5, To: 10}, {Epoch: 2, From: 10, To: 20}})
+	if list := replay.fetch("replay.m3u8"); strings.Count(list, ".m4s") != 2 {
+		t.Errorf("playlist:\n%s", list)
 	}
-	knownbug.Open(t, "If the other origin fills a hole between two keyframes, the replay skips from there to the next keyframe.", seen)
 }

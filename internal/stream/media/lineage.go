@@ -1,8 +1,10 @@
 package media
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 )
 
 const followsMark = "\x00\x00\x00\x13freefollows"
@@ -20,6 +22,31 @@ func (l Lineage) After(pictures ...Frame) Lineage {
 		l = Lineage(crc32.Update(uint32(l), crc32.IEEETable, f.Data))
 	}
 	return l
+}
+
+// Beyond returns the part of another origin's chunk that a decoder with the given lineage has yet to get.
+// It reports false if the chunk does not continue that decoder's pictures. The sound is left whole.
+func (c Content) Beyond(decoded Lineage) (rest Content, continues bool) {
+	lineage := c.Follows
+	for i, f := range c.Video {
+		if lineage == decoded && lineage != 0 {
+			c.Video, c.Follows, c.Settings, c.Break = c.Video[i:], decoded, nil, false
+			return c, true
+		}
+		lineage = lineage.After(f)
+	}
+	return c, false
+}
+
+// BeginsWithin returns how many of the given pictures come before the chunk's first, if that is among them, and otherwise zero.
+// A picture that either has twice, as of a title card, shows nothing.
+func (c Content) BeginsWithin(pictures []Frame) int {
+	isFirst := func(f Frame) bool { return bytes.Equal(f.Data, c.Video[0].Data) }
+	at := slices.IndexFunc(pictures, isFirst)
+	if at < 0 || slices.ContainsFunc(pictures[at+1:], isFirst) || slices.ContainsFunc(c.Video[1:], isFirst) {
+		return 0
+	}
+	return at
 }
 
 // WithFollows appends Content.Follows to the result of WithCounts, unless it is zero.

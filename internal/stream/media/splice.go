@@ -80,6 +80,7 @@ type Splicer struct {
 	started  bool
 	seq      uint64   // the last chunk that was accepted
 	lineage  Lineage  // after it
+	pictures []Frame  // its own
 	source   Settings // as the encoder gave them
 	shift    Ticks    // from the chunks' timeline to ours
 	lastDTS  Ticks    // this and the next two are on our timeline
@@ -94,10 +95,12 @@ const spliceStart = 10 * Second
 // Add returns the segment for chunk seq, or nil if it cannot be decoded without chunks that are
 // missing. Numbers must rise.
 func (sp *Splicer) Add(seq uint64, c Content) *Segment {
-	next, lineage := sp.started && chunk.Follows(sp.seq, seq), sp.lineage.After(c.Video...)
-	if c.Follows != 0 && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) {
-		next = sp.started && c.Follows == sp.lineage // two origins may have different pictures at one place, and the same at two
+	next := sp.started && chunk.Follows(sp.seq, seq)
+	// Two origins may have different pictures at one place, the same at two, or chunks that begin at different pictures.
+	if sp.started && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) && (c.Follows != 0 || c.BeginsWithin(sp.pictures) > 0) {
+		c, next = c.Beyond(sp.lineage)
 	}
+	lineage := sp.lineage.After(c.Video...)
 	if next && seq != sp.seq+1 {
 		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
 	}
@@ -126,7 +129,7 @@ func (sp *Splicer) Continue(seq uint64, c Content) *Segment {
 
 // accept completes a segment that has its pictures, and goes on from it.
 func (sp *Splicer) accept(seq uint64, lineage Lineage, seg *Segment, sound []Frame) *Segment {
-	sp.started, sp.seq, sp.lineage = true, seq, lineage
+	sp.started, sp.seq, sp.lineage, sp.pictures = true, seq, lineage, seg.Video
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	sp.shownEnd = max(sp.shownEnd, seg.shownEnd())
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}

@@ -1,31 +1,46 @@
 package media_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
+	"time"
 
-	"umbra/internal/app/demo/clip"
-	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
+	"umbra/internal/stream/media/mediatest"
+	"umbra/lab/recut"
 )
 
-// One origin has stopped within a second. The other's chunk has the rest, but begins some pictures earlier, and with no keyframe.
 func TestASpliceGoesOnWithinAChunkThatTheOtherOriginCutElsewhere(t *testing.T) {
-	seconds, err := clip.Seconds()
-	if err != nil {
-		t.Fatal(err)
+	want := mediatest.Pictures(t, recut.Cut{To: 30}.Chunk(t))
+	for name, cuts := range recut.Takeovers {
+		file := mediatest.TempFile(t)
+		export := media.NewExport(file)
+		for i, cut := range cuts {
+			err := export.Add(cut.Seq(i), cut.Chunk(t))
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		report, err := export.Finish()
+		if err != nil || report.Skipped != 0 || report.Length.Round(time.Second/100) != 3*time.Second {
+			t.Errorf("if %s, the report is %+v (%v)", name, report, err)
+		}
+		if got := mediatest.Pictures(t, mediatest.Contents(t, file)); !slices.Equal(got, want) {
+			t.Errorf("if %s, the export has %d pictures, which are not the source's %d", name, len(got), len(want))
+		}
 	}
-	short, rest := seconds[0], media.Content{Video: slices.Clone(seconds[0].Video[2:])}
-	short.Video, rest.Follows = short.Video[:4], media.Lineage(0).After(short.Video[:2]...)
+}
+
+func TestASpliceTakesNothingFromAStillPictureAtATakeover(t *testing.T) {
+	still := media.Content{Settings: new(media.Settings)}
+	for i := range media.Ticks(4) {
+		still.Video = append(still.Video, media.Frame{DTS: i * media.Second / 4, Length: media.Second / 4, IDR: i%2 == 0, Data: []byte{byte(i % 2)}})
+	}
 	var splicer media.Splicer
-	if splicer.Add(chunk.Number(1, 10), short) == nil {
-		t.Fatal("the keyframe's chunk is left out")
+	for epoch := range uint32(2) {
+		seg := splicer.Add(recut.Cut{Epoch: 1 + epoch}.Seq(0), still)
+		if len(seg.Video) != 4 {
+			t.Errorf("it keeps %d of 4 pictures", len(seg.Video))
+		}
 	}
-	var seen error
-	if splicer.Add(chunk.Number(2, 900), rest) == nil {
-		seen = errors.New("the rest of the second is left out")
-	}
-	knownbug.Open(t, "If an origin stops while the two cut the stream at different pictures, export and the replay can lack the pictures up to the next keyframe.", seen)
 }

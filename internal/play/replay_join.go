@@ -1,0 +1,98 @@
+package play
+
+import (
+	"context"
+	"slices"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+// This file has how a Replay passes from one run to another between keyframes. Each origin has timestamps of its own, so
+// the pictures stay on the timeline of their keyframe. The next keyframe begins a new stretch.
+
+// countsOn reports whether entry i is the next of the same origin. One that goes on in a new epoch keeps its places and its timestamps.
+func (rp Replay) countsOn(i int) bool {
+	last, next := rp.Entries[i-1].Seq, rp.Entries[i].Seq
+	return next == last+1 || chunk.Follows(last, next) && chunk.SameOrigin(last, next) && !rp.Entries[i].Keyframe
+}
+
+func (rp Replay) changesRun(i int) bool {
+	return i < len(rp.Entries) && chunk.EpochOf(rp.Entries[i].Seq) != chunk.EpochOf(rp.Entries[i-1].Seq)
+}
+
+// hasOwnKeyframe reports whether entry i can be decoded from a keyframe with the same timestamps.
+func (rp Replay) hasOwnKeyframe(i int) bool {
+	for i > 0 && !rp.Entries[i].Keyframe && rp.countsOn(i) {
+		i--
+	}
+	return rp.Entries[i].Keyframe
+}
+
+// joinFinder returns Replay.joined. A chunk that cannot be fetched is tried only once, and joins nothing.
+func (rp Replay) joinFinder(ctx context.Context) func(last, next uint64) bool {
+	found := map[[2]uint64]bool{}
+	return func(last, next uint64) bool {
+		joined, tried := found[[2]uint64{last, next}]
+		if tried {
+			return joined
+		}
+		before, errBefore := rp.content(ctx, last)
+		after, errAfter := rp.content(ctx, next)
+		if errBefore == nil && errAfter == nil {
+			_, _, joined = goOnFrom(before, after)
+		}
+		found[[2]uint64{last, next}] = joined
+		return joined
+	}
+}
+
+// goOnFrom returns what a chunk has beyond another run's, and by how much it must be moved to follow that.
+func goOnFrom(before, c media.Content) (rest media.Content, shift media.Ticks, joined bool) {
+	rest, joined = c.Beyond(before.Follows.After(before.Video...))
+	had := media.Segment{Video: before.Video}
+	shift = had.Video[0].DTS + had.Length() - rest.Video[0].DTS
+	if n := len(before.Audio); n > 0 {
+		heard := before.Audio[n-1].DTS + before.Audio[n-1].Length/2
+		rest.Audio = slices.DeleteFunc(slices.Clone(rest.Audio), func(f media.Frame) bool { return f.DTS+shift <= heard })
+	}
+	return rest, shift, joined
+}
+
+// aligned returns what entry i adds to the show, on the timeline of its keyframe in entry key.
+func (rp Replay) aligned(ctx context.Context, i, key int) (media.Content, error) {
+	content, err := rp.content(ctx, rp.Entries[i].Seq)
+	if err != nil {
+		return content, err
+	}
+	var shift media.Ticks
+	for j := key + 1; j <= i; j++ {
+		if rp.countsOn(j) {
+			continue
+		}
+		rest, step, _ := goOnFrom(rp.read[rp.Entries[j-1].Seq], rp.read[rp.Entries[j].Seq]) // keyframeOf has read both
+		shift += step
+		if j == i {
+			content = rest
+		}
+	}
+	content.Video, content.Audio = media.Shifted(content.Video, shift), media.Shifted(content.Audio, shift)
+	return content, nil
+}
+
+// upToNextRun ends entry i at a keyframe within it, if the next run begins with that one.
+func (rp Replay) upToNextRun(ctx context.Context, i int, c media.Content) media.Content {
+	isKeyframe := func(f media.Frame) bool { return f.IDR }
+	if !rp.changesRun(i+1) || !rp.Entries[i+1].Keyframe || !slices.ContainsFunc(c.Video[1:], isKeyframe) {
+		return c
+	}
+	next, err := rp.content(ctx, rp.Entries[i+1].Seq)
+	if err != nil {
+		return c
+	}
+	if count := next.BeginsWithin(c.Video); count > 0 {
+		end := c.Video[count].DTS
+		c.Video, c.Audio = c.Video[:count], slices.DeleteFunc(c.Audio, func(f media.Frame) bool { return f.DTS >= end })
+	}
+	return c
+}
