@@ -55,8 +55,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		s.after = lacked - 1
 	}
 	from := next
-	// The replay can change origins only at a keyframe, so the run's chunks in the archive begin with one if they can.
-	for s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) && (lost || !startsAtKeyframe(takes, from)) {
+	for lost && s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) {
 		from--
 	}
 	oldest := maxResumed + b.apart() // viewers of the later feed were that much further from live already
@@ -105,11 +104,6 @@ func standingLateness(takes []*Take) time.Duration {
 		}
 	}
 	return 0
-}
-
-// startsAtKeyframe reports whether the take at i is a keyframe. One that has yet to come is taken to be one if the last two were.
-func startsAtKeyframe(takes []*Take, i int) bool {
-	return takes[min(i, len(takes)-1)].Keyframe && (i < len(takes) || i < 2 || takes[i-2].Keyframe)
 }
 
 // Resume signs what the succession found in the buffer. The source's open chunk, if it is among that, stays open.
