@@ -49,7 +49,10 @@ type Row struct {
 }
 
 // Place implements Placed.
-func (r Row) Place() Place { return r.At }
+func (r Row) Place() Place {
+	r.At.Break = r.Break
+	return r.At
+}
 
 func (r Row) milliseconds() int64 { return time.Duration(r.At.Time).Milliseconds() }
 

@@ -1,6 +1,9 @@
 package chain
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // merger puts the show together, one run after another.
 type merger struct {
@@ -59,6 +62,7 @@ func pair(r *run, earlier calendar) calendar {
 		n := &r.seconds[i]
 		n.at = n.at.Add(offset)
 		twin := earlier.twinOf(n)
+		n.count(twin)
 		if twin == nil {
 			slots[i].position = unplaced
 			slots[i].add(n)
@@ -133,7 +137,7 @@ func (m *merger) keep(l *slot, stretch []*second, r *run, own calendar) {
 			m.notes.add(Unaired, s.Seq)
 			return
 		}
-		if len(stretch) > 0 && s.at.Add(s.length/2) > stretch[0].at {
+		if len(stretch) > 0 && s.at.Add(s.length/2) > stretch[0].at && slices.ContainsFunc(stretch, s.mayDiffer) {
 			m.notes.add(Fork, s.Seq)
 		}
 	}

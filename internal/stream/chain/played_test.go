@@ -43,5 +43,5 @@ func TestAViewerRepeatsNoPictureFromAKeyframeWithinItsLastSecond(t *testing.T) {
 	if !played.Covers(next, 0) {
 		seen = errors.New("it plays pictures 18 and 19 again")
 	}
-	knownbug.Open(t, "If two origins have cut the stream at different pictures, viewers can see part of a second again at a takeover.", seen)
+	knownbug.Open(t, "If two origins have cut the stream at different pictures, a gateway and /played can have part of a second again at a takeover.", seen)
 }

@@ -19,6 +19,7 @@ type second struct {
 	at     unit.Instant
 	length time.Duration
 	slot   *slot
+	reel   reel
 }
 
 // A run is the chunks of one epoch.

@@ -76,7 +76,7 @@ func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
 		}
 		m.add(r)
 	}
-	chosen := choose(m.show)
+	chosen := withoutCovered(choose(m.show))
 	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
 		m.noteRepeats(chosen)
 	}

@@ -112,7 +112,7 @@ func (c calendar) displaces(x *second) bool {
 	middle := x.at.Add(x.length / 2)
 	elsewhen := func(y *second) bool { return middle < y.at || middle >= y.at.Add(y.length) }
 	for _, y := range c.near(middle) {
-		if y.slot.seen && !slices.ContainsFunc(y.slot.twins, elsewhen) && !y.slot.has(x.run) {
+		if y.slot.seen && x.mayDiffer(y) && !slices.ContainsFunc(y.slot.twins, elsewhen) && !y.slot.has(x.run) {
 			return true
 		}
 	}

@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+// cutAt returns a run's chunks, which begin and end at the given pictures. There are ten a second, and Opening is a picture's number.
+func cutAt(epoch uint32, unseen bool, edges ...int) (places []Place) {
+	for i, from := range edges[:len(edges)-1] {
+		places = append(places, Place{
+			Moment: chunk.Moment{Seq: chunk.Number(epoch, 1000*epoch+uint32(i)), Time: unit.Instant(time.Duration(from) * time.Second / 10)},
+			Run:    "7", Keyframe: from%7 == 0, Unseen: unseen, Link: Record{}.Link(),
+			Pictures: media.Pictures{Print: uint32(1000*from + edges[i+1]), Opening: uint16(from), Count: uint8(edges[i+1] - from)},
+		})
+	}
+	return places
+}
+
+func TestRunsThatAreCutDifferentlyGiveEachPictureOnceAndInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const shared = 200
+		var places []Place
+		first, last := shared, shared
+		for epoch := range uint32(2) {
+			edges := []int{shared}
+			for _, count := range rapid.SliceOfN(rapid.IntRange(1, 12), 0, 6).Draw(t, "before") {
+				edges = append([]int{edges[0] - count}, edges...)
+			}
+			for _, count := range rapid.SliceOfN(rapid.IntRange(1, 12), 1, 6).Draw(t, "after") {
+				edges = append(edges, edges[len(edges)-1]+count)
+			}
+			first, last = min(first, edges[0]), max(last, edges[len(edges)-1])
+			places = append(places, cutAt(1+epoch, rapid.Bool().Draw(t, "unseen"), edges...)...)
+		}
+		show, notes := Show(places)
+		var spans [][2]int
+		began, reached, joins := first-1, first, true
+		for _, p := range show {
+			from, to := int(p.Opening), int(p.Opening)+int(p.Count)
+			joins = joins && began < from && from <= reached && reached < to
+			began, reached, spans = from, to, append(spans, [2]int{from, to})
+		}
+		if !joins || reached != last || notes != nil {
+			t.Fatalf("of the pictures from %d to %d, the show has %v, with %v", first, last, spans, notes)
+		}
+	})
+}
+
+func TestPicturesAreNotCountedOnPastACutToAnotherTelescope(t *testing.T) {
+	places := append(cutAt(1, false, 0, 10, 20), cutAt(2, false, 0, 4, 14)...)
+	places[3].Break = true
+	if show, notes := Show(places); len(show) != 3 {
+		t.Errorf("the show has %d chunks, with %v", len(show), notes)
+	}
+}
