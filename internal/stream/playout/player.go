@@ -65,7 +65,7 @@ type Player struct {
 	began     unit.Instant  // and on the local one, which outlasts the run
 	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
-	playedAt  unit.Instant
+	newRunAt  unit.Instant // when the first slice of the present clock came
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -177,6 +177,9 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	}
 	p.KeepNotes(s)
 	p.offAir.note(s)
+	if s.Run != p.Clock.stream.run {
+		p.newRunAt = now
+	}
 	restarted, lastSigned := !p.TwoOrigins && p.Store.tip != nil && s.Run != p.Clock.stream.run, now.Add(-p.Lateness(now))
 	if p.Clock.noteSlice(now, s.Time, s.Run); restarted {
 		p.Clock.signedAfter(lastSigned, s.Time)
@@ -243,10 +246,10 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 	return held
 }
 
-// mayOverlap reports whether a slice's run may hold seconds that the viewer has had. A run on another clock can only if there are two origins, and it comes soon.
+// mayOverlap reports whether a slice's run may hold seconds that the viewer has had. A run on another clock can only if there are two origins, and only in its first seconds here.
 func (p *Player) mayOverlap(now unit.Instant, s *chunk.Slice) bool {
 	twoOrigins := p.TwoOrigins || !chunk.SameOrigin(p.Played, s.Seq)
-	return p.Admitted() && (s.Run == p.run || twoOrigins && now.Sub(p.playedAt) <= MaxLag)
+	return p.Admitted() && (s.Run == p.run || twoOrigins && now.Sub(p.newRunAt) <= MaxLag)
 }
 
 // awaitsTime reports whether a slice's chunk must wait until its run has told the time. Only that shows whether it is older than what was played.
@@ -282,7 +285,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
-	p.Chunks, p.playedAt = p.Chunks+1, now
+	p.Chunks++
 	p.recent.Add(c)
 	p.sink.Play(c)
 }

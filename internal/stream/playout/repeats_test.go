@@ -52,6 +52,16 @@ func TestAViewerPlaysNoSecondAgainFromAnOriginWhoseClockItDoesNotKnow(t *testing
 	}
 }
 
+func TestAViewerThatWasFrozenPlaysNoSecondAgainFromWhatHasWaitedForIt(t *testing.T) {
+	first, other := origin{run: 7}, origin{run: 8}
+	v := newViewer(0).ask(first).until(4)
+	played := v.give(nil, first, chunk.Number(1, 100), 3, 3, 0)
+	played = v.until(14).give(played, other, chunk.Number(2, 900), 3, 3, 0)
+	if v.ask(other).until(15).Chunks != 1 {
+		t.Errorf("it played %v", played)
+	}
+}
+
 // give hands the viewer a second of the source, from a run that began with the second first and would number second 0 as zero.
 // It appends the second to played if the viewer plays it.
 func (v *viewer) give(played []int, o origin, zero uint64, first, second int, later time.Duration) []int {
