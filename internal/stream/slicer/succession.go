@@ -58,6 +58,9 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	for lost && s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) {
 		from--
 	}
+	if !s.counted && !found && from > 0 && !b.skew.has(b.skew.otherPast, takes[from-1].print) {
+		from-- // the other origin may have stopped within it
+	}
 	oldest := maxResumed + b.apart() // viewers of the later feed were that much further from live already
 	oldest += standingLateness(takes)
 	if s.counted && b.Relieving {

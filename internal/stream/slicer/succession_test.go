@@ -20,8 +20,8 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 		"the first origin died":  {"abc", "abcde", "f", true, "(a101) (b102) (c103) d104 e105 f106"},
 		"the backup's feed lags": {"abcde", "abc", "defg", false, "f106 g107"},
 		"a late takeover":        {"a", "abcdefgh", "i", false, "(b102) (c103) (d104) e105 f106 g107 h108 i109"},
-		"another source":         {"ABC", "abcde", "f", false, "d? e? f?"},
-		"a chunk that differs":   {"abC", "abcde", "f", false, "d? e? f?"},
+		"another source":         {"ABC", "abcde", "f", false, "(c?) d? e? f?"},
+		"a chunk that differs":   {"abC", "abcde", "f", false, "(c?) d? e? f?"},
 	} {
 		buffer, now := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
 		last := chunk.Moment{}

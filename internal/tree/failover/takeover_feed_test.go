@@ -188,6 +188,16 @@ func TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded(t *testing.T) {
 	}
 }
 
+func TestATakeoverThatFindsNoPlaceArchivesTheSecondBeforeItsFirst(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abc", "xyz", 0)
+	b.feed("d")
+	b.takeOver(b.now, OriginLeft)
+	if b.signed != "Cd" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}
+
 func TestViewersWhoWaitedAtAPauseGetAllThatFollowedIt(t *testing.T) {
 	b := newLoneBackup()
 	b.follow("abc", "abc", 0)
