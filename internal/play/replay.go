@@ -56,10 +56,7 @@ type Replay struct {
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	rp.read, rp.indexes = map[uint64]media.Content{}, make(map[uint64]int, len(rp.Entries))
-	for i, e := range rp.Entries {
-		rp.indexes[e.Seq] = i
-	}
+	rp.read = map[uint64]media.Content{}
 	rp.joined = rp.joinFinder(r.Context())
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
@@ -67,7 +64,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	name := path.Base(r.URL.Path)
 	seq, isInit, ok := parseFileName(withoutMarks.Replace(name))
-	i, found := rp.find(seq)
+	rp, i, found := rp.around(seq)
 	key := rp.keyframeOf(i)
 	if !ok || !found || key < 0 {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
@@ -232,8 +229,13 @@ func (rp Replay) find(seq uint64) (int, bool) {
 }
 
 func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
-	whole := rp
-	rp = rp.listed(r.URL.Query().Get("skip"))
+	whole := rp.withoutStrays(0, len(rp.Entries))
+	whole.indexes = make(map[uint64]int, len(whole.Entries))
+	for i, e := range whole.Entries {
+		whole.indexes[e.Seq] = i
+	}
+	rp = whole.listed(r.URL.Query().Get("skip"))
+	rp = rp.withoutStrays(0, len(rp.Entries))
 	list := playlist{ended: true}
 	initURI, decodable, opening := "", false, 0
 	for i, e := range rp.Entries {

@@ -21,6 +21,35 @@ func (rp Replay) changesRun(i int) bool {
 	return i < len(rp.Entries) && chunk.EpochOf(rp.Entries[i].Seq) != chunk.EpochOf(rp.Entries[i-1].Seq)
 }
 
+// maxStrays is how many of a run's first chunks are read in search of one that joins.
+const maxStrays = 3
+
+// withoutStrays leaves out the first chunks of a run if a later one is the first that can be decoded. It looks at the runs that begin between two entries.
+func (rp Replay) withoutStrays(from, to int) Replay {
+	for i := min(to, len(rp.Entries)-1); i > from; i-- {
+		if !rp.changesRun(i) || rp.Entries[i].Keyframe || rp.follows(i) {
+			continue
+		}
+		later := rp.Entries[i+1 : min(i+1+maxStrays, len(rp.Entries))]
+		strays := 1 + slices.IndexFunc(later, func(e Entry) bool { return e.Keyframe || rp.joined(rp.Entries[i-1].Seq, e.Seq) })
+		rp.Entries = slices.Concat(rp.Entries[:i], rp.Entries[i+strays:])
+	}
+	return rp
+}
+
+// around returns the replay without the strays that a chunk's segment would meet, and that chunk's index.
+func (rp Replay) around(seq uint64) (_ Replay, i int, found bool) {
+	isChunk := func(e Entry) bool { return e.Seq == seq }
+	i = slices.IndexFunc(rp.Entries, isChunk)
+	key := max(0, i)
+	for key > 0 && !rp.Entries[key].Keyframe {
+		key--
+	}
+	rp = rp.withoutStrays(key, i+1)
+	i = slices.IndexFunc(rp.Entries, isChunk)
+	return rp, max(0, i), i >= 0
+}
+
 // hasOwnKeyframe reports whether entry i can be decoded from a keyframe with the same timestamps.
 func (rp Replay) hasOwnKeyframe(i int) bool {
 	for i > 0 && !rp.Entries[i].Keyframe && rp.countsOn(i) {

@@ -20,9 +20,11 @@ type Cut struct {
 
 // Takeovers are ways in which two origins can have cut the clip's first three seconds. Each has all of their pictures.
 var Takeovers = map[string][]Cut{
-	"the other origin fills a hole":          {{1, 0, 3}, {2, 3, 6}, {1, 6, 8}, {1, 8, 10}, {1, 10, 30}},
-	"it goes on from some pictures earlier":  {{1, 0, 6}, {2, 3, 8}, {2, 8, 10}, {2, 10, 30}},
-	"it begins at a keyframe within a chunk": {{1, 0, 14}, {2, 10, 20}, {2, 20, 30}},
+	"the other origin fills a hole":               {{1, 0, 3}, {2, 3, 6}, {1, 6, 8}, {1, 8, 10}, {1, 10, 30}},
+	"it goes on from some pictures earlier":       {{1, 0, 6}, {2, 3, 8}, {2, 8, 10}, {2, 10, 30}},
+	"its first chunk has nothing new":             {{1, 0, 6}, {2, 2, 4}, {2, 4, 10}, {2, 10, 30}},
+	"its first chunk ends at an earlier keyframe": {{1, 0, 14}, {2, 8, 10}, {2, 10, 30}},
+	"it begins at a keyframe within a chunk":      {{1, 0, 14}, {2, 10, 20}, {2, 20, 30}},
 }
 
 // Seq returns a number for the cut at an index of its list.

@@ -33,7 +33,7 @@ func (m *merger) add(r *run) {
 	for i := range r.seconds {
 		n := &r.seconds[i]
 		switch position := n.slot.position; {
-		case position == unplaced && n.Unseen && !r.late && earlier.displaces(n):
+		case position == unplaced && n.Unseen && (!r.late || earlier.hasNoHole(n)) && earlier.displaces(n):
 			m.notes.add(Unaired, n.Seq)
 		case position == unplaced:
 			fresh = append(fresh, n)

@@ -60,3 +60,9 @@ func TestPicturesAreNotCountedOnPastACutToAnotherTelescope(t *testing.T) {
 		t.Errorf("the show has %d chunks, with %v", len(show), notes)
 	}
 }
+
+func TestASecondThatWasSignedLateIsLeftOutWhereTheShowHasNoHole(t *testing.T) {
+	for _, after := range []uint64{0, chunk.Number(1, 3)} {
+		expect(t, recorded(Record{Late: true, After: after}, stretch{7, 1, 1, 0, "abcdefghijklmn"}, stretch{7, 2, 900, 3.2, "X"}), "abcdefghijklmn", "unaired x")
+	}
+}

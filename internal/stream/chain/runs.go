@@ -12,9 +12,9 @@ import (
 // A second is one chunk, while the show is put together.
 type second struct {
 	Place
-	index  int // in the caller's list
-	run    *run
-	before *second // in its run, or nil
+	index        int // in the caller's list
+	run          *run
+	before, next *second // in its run, or nil
 	// at is its date, on the clock that its run shares with those that it has met. It lasts for length.
 	at     unit.Instant
 	length time.Duration
@@ -63,7 +63,7 @@ func (r *run) date() {
 		s := &r.seconds[i]
 		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), min(r.step(i), max(time.Second, r.step(i-1), r.step(i+1)), media.MaxSpan.Duration())
 		if i > 0 {
-			s.before = &r.seconds[i-1]
+			s.before, r.seconds[i-1].next = &r.seconds[i-1], s
 		}
 	}
 }

@@ -119,6 +119,22 @@ func (c calendar) displaces(x *second) bool {
 	return false
 }
 
+// hasNoHole reports whether the show goes on unbroken wherever a chunk that was signed late may belong.
+// Its origin has then only cut the stream at other pictures.
+func (c calendar) hasNoHole(late *second) bool {
+	if late.run.fills != nil {
+		return late.run.fills.goesOn()
+	}
+	return !slices.ContainsFunc(c.near(late.at), func(s *second) bool { return s.at.Sub(late.at).Abs() < maxApart && !s.slot.goesOn() })
+}
+
+// goesOn reports whether some run has the pictures that come directly after the slot's.
+func (l *slot) goesOn() bool {
+	return slices.ContainsFunc(l.twins, func(s *second) bool {
+		return s.next != nil && s.next.countsOn() && s.next.Time.Sub(s.Time) < time.Second+halfChunk
+	})
+}
+
 func (l *slot) has(r *run) bool {
 	for _, s := range l.twins {
 		if s.run == r {

@@ -22,7 +22,7 @@ func TestASpliceGoesOnWithinAChunkThatTheOtherOriginCutElsewhere(t *testing.T) {
 			}
 		}
 		report, err := export.Finish()
-		if err != nil || report.Skipped != 0 || report.Length.Round(time.Second/100) != 3*time.Second {
+		if err != nil || report.Length.Round(time.Second/100) != 3*time.Second {
 			t.Errorf("if %s, the report is %+v (%v)", name, report, err)
 		}
 		if got := mediatest.Pictures(t, mediatest.Contents(t, file)); !slices.Equal(got, want) {
