@@ -1,12 +1,14 @@
 package registrar
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/lab/knownbug"
 )
 
 func TestTheOtherOriginsEntriesWaitForItsWordBeforeItHasBeenHeard(t *testing.T) {
@@ -62,4 +64,20 @@ func TestACheckpointFromAfterTheLastReportVouchesForNoEntry(t *testing.T) {
 	if got := leftOut(catalogue.Heads{run.log: 5}); got != 1 {
 		t.Errorf("with one entry reported as unannounced, %d are left out", got)
 	}
+}
+
+// The second entry is archived, and the first is not. The checkpoint covers both.
+func TestAnOriginThatNeverHeardTheOtherCountsNoEntryThatIsUnfinished(t *testing.T) {
+	run := newOriginRun(t, 0, time.Now())
+	run.addAs("a", 1)
+	run.addAs("b", 2)
+	points := []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: catalogue.Heads{run.log: 2}, Machine: 2, Paired: true}}
+	var u unconfirmed
+	u.expect(points, 1)
+	u.review(run.Catalogue, points, new(unannounced))
+	var seen error
+	if u.count().files == 0 {
+		seen = errors.New("it counts both")
+	}
+	knownbug.Open(t, "An origin that starts while the other is out of reach can count a few of that one's items as archived before three hosts have their entries.", seen)
 }
