@@ -1,11 +1,13 @@
 package tree_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
 )
 
 // runWithWalls passes the time, while each origin's wall clock is so far ahead of the broadcast's first.
@@ -155,4 +157,19 @@ func TestAPauseOfAVirtualMachineMovesNoEarlierDate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The origin is given the same readings as in the case "only the encoder shows it" above.
+func TestACorrectionReachesPastAnEncodersRestartThatNoPeerHasWitnessed(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.backup.Node = nil
+	w.runWithWalls(3, 0, 0)
+	w.first.node.Feed.Connected()
+	w.runWithWalls(6, time.Hour, 0)
+	var seen error
+	if first := w.archive[0]; chain.ClocksOf(w.archive).Date(first.Place()) == first.Time {
+		seen = fmt.Errorf("chunk %d keeps its date", first.Seq)
+	}
+	knownbug.Open(t, "If the clock is set forward, dates from before a break in both the source and all connections stay as they were.", seen)
 }

@@ -70,6 +70,22 @@ func TestAViewerThatIsBackBeforeTheOriginsMeetGetsNothingFromOffAir(t *testing.T
 	knownbug.Open(t, "If you end the show during a split, the other side's viewers go on watching until their origin hears of it.", backlogFromOffAir(t, 1, false))
 }
 
+func TestAnOriginThatIsCutOffKnowsOfAReopeningAtTheOther(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewer := w.watch(1)[0]
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.isolate(w.backup.machine)
+	w.backup.node.SetEnded(w.now, false)
+	w.run(5 * time.Second)
+	var seen error
+	if state := viewer.Status(w.now).State; state == playout.Ended {
+		seen = fmt.Errorf("its viewer says %v", state)
+	}
+	knownbug.Open(t, "An origin that ended the show, and was cut off when it was reopened at the other, says \"ended\" to its viewers until it hears of that.", seen)
+}
+
 // backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.
 // Either the origins or those viewers are the first to be back in touch.
 func backlogFromOffAir(t *testing.T, staying int, originsFirst bool) error {

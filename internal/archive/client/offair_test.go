@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
+	"umbra/lab/knownbug"
 )
 
 func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
@@ -67,6 +69,17 @@ func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
 			t.Errorf("%s, it lists %v (%v), want %v", name, got, err, c.want)
 		}
 	}
+}
+
+func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
+	got, err := listOffAir(t, nil, decision.Set{}.WithEndOn(9, showSecond(3603), true), catalogue.Filter{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(got) > 2 {
+		err = fmt.Errorf("it lists %v", got)
+	}
+	knownbug.Open(t, "Video from off air stays in the replay if its origin never hears of the end, and its clock never met the one that dated the end.", err)
 }
 
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
