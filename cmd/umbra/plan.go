@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -14,23 +15,30 @@ import (
 // homeUploads is the mix of home lines that the scenarios have too. It is an assumption, and not from a survey.
 const homeUploads = "35%:0.5Mbps-2Mbps,25%:2Mbps-5Mbps,20%:5Mbps-10Mbps,20%:10Mbps-20Mbps"
 
+// symmetricPhones is the share of phones behind a symmetric NAT, which mobile carriers often use. It is an assumption too.
+const symmetricPhones = 0.25
+
 func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan VIEWERS",
-		Short: "Say whether an audience has enough upload, and what would let the rest in",
-		Long: "Says how many viewers the uploads of an audience can carry. If that is not all of them,\n" +
-			"it says what stream rate, or how many servers, would let the rest in.",
+		Short: "Say how many of an audience get the full picture, the small one and none",
+		Long: "Says how many of an audience get the full picture, the small one and none. If the uploads are\n" +
+			"too few, it says what stream rate, or how many servers, would give the rest the full picture.",
 		Example: "  umbra plan 200,000 --phones 70% --servers 60",
 		Args:    cobra.ExactArgs(1),
 	}
-	phones := addParsedFlag(cmd, "phones", "55%", capacity.ParseShare, "the `SHARE` of viewers who relay nothing")
-	uploads := addParsedFlag(cmd, "uploads", homeUploads, capacity.ParseTiers, "the others' uploads, as a `LIST` of shares and rates")
-	open := addParsedFlag(cmd, "open-ports", "25%", capacity.ParseShare, "the `SHARE` of viewers whose router lets calls in")
-	symmetric := addParsedFlag(cmd, "symmetric-nat", "10%", capacity.ParseShare, "the `SHARE` of viewers whom only those can feed")
+	phones := addParsedFlag(cmd, "phones", "75%", capacity.ParseShare, "the `SHARE` of viewers who relay nothing")
+	uploads := addParsedFlag(cmd, "uploads", homeUploads, capacity.ParseTiers, "the computers' uploads, as a `LIST` of shares and rates")
+	browsers := addParsedFlag(cmd, "browsers", "80%", capacity.ParseShare, "the `SHARE` of computers that watch in a browser, without the program")
+	open := addParsedFlag(cmd, "open-ports", "25%", capacity.ParseShare, "the `SHARE` of computers whose router lets calls in")
+	symmetric := addParsedFlag(cmd, "symmetric-nat", "10%", capacity.ParseShare, "the `SHARE` of computers that only those and servers can feed")
+	phoneNAT := addParsedFlag(cmd, "symmetric-phones", "", capacity.ParseShare, "the same `SHARE` of phones (default 25%, or --symmetric-nat if that is given)")
+	slow := addParsedFlag(cmd, "slow-lines", "20%", capacity.ParseShare, "the `SHARE` of phones that can download only 0.6 to 1.5 Mbps")
 	servers := cmd.Flags().Int("servers", 0, "the `NUMBER` of servers that run 'umbra relay'")
 	serverUpload := addParsedFlag(cmd, "server-upload", "1Gbps", quantity.Rate, "each server's upload `RATE`")
 	upload := addParsedFlag(cmd, "upload", "60Mbps", quantity.Rate, "the origin's upload `RATE`")
 	stream := addParsedFlag(cmd, "stream", "2Mbps", quantity.Rate, "the stream's `RATE`, picture and sound together")
+	smallRate := addSmallFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -38,19 +46,37 @@ func newPlanCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%.40q is not a number of viewers, such as 200000", args[0])
 		}
-		advice, err := capacity.Crowd{
+		crowd := capacity.Crowd{
 			Viewers: viewers, Phones: *phones.value, Uploads: *uploads.value, Open: *open.value, Symmetric: *symmetric.value,
+			Browsers: *browsers.value, SlowLines: *slow.value, SymmetricPhones: symmetricPhones,
 			Servers: *servers, ServerUpload: *serverUpload.value, OriginUpload: *upload.value,
-		}.Advise(*stream.value)
+		}
+		if phoneNAT.value != nil {
+			crowd.SymmetricPhones = *phoneNAT.value
+		} else if cmd.Flags().Changed("symmetric-nat") {
+			crowd.SymmetricPhones = crowd.Symmetric
+		}
+		crowd.Small, err = smallRate(*stream.value)
+		if err != nil {
+			return err
+		}
+		plan, err := crowd.Plan(*stream.value)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
-			writeJSON(cmd.OutOrStdout(), advice)
+			writeJSON(cmd.OutOrStdout(), plan)
 			return nil
 		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), advice.Text)
-		return err
+		return printPlan(cmd.OutOrStdout(), plan)
 	}
 	return cmd
+}
+
+func printPlan(out io.Writer, p capacity.Plan) error {
+	row := func(name string, count int) string {
+		return fmt.Sprintf("%-13s  %*s  %3.0f%%\n", name, len(capacity.Digits(p.Viewers)), capacity.Digits(count), 100*float64(count)/float64(p.Viewers))
+	}
+	_, err := fmt.Fprint(out, row("Full picture", p.Full), row("Small picture", p.Small), row("No picture", p.NoPicture), "\n", p.Text, "\n")
+	return err
 }

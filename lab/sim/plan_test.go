@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 
 	"umbra/internal/app/capacity"
@@ -8,34 +9,70 @@ import (
 	"umbra/lab/scenario"
 )
 
-// The draws of a thousand uploads differ from their mean by about 5%, which the plan does not know of.
 func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
-	const viewers, tolerance = 1000, 0.12
-	for name, c := range map[string]struct{ phones, most, open, symmetric float64 }{
-		"short of upload":     {0.8, 20, 1, 0},
-		"short of open ports": {0.3, 12, 0.1, 0.45},
+	upTo := func(mbps unit.Rate) []capacity.Tier {
+		return []capacity.Tier{{Share: 1, From: 2 * unit.Mbps, To: mbps * unit.Mbps}}
+	}
+	for name, crowd := range map[string]capacity.Crowd{
+		"short of upload":     {Viewers: 1000, Phones: 0.8, Uploads: upTo(20), Open: 1},
+		"short of open ports": {Viewers: 1000, Phones: 0.3, Uploads: upTo(12), Open: 0.1, Symmetric: 0.45, SymmetricPhones: 0.45},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := load(t, "just-enough")
-			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 60, 50, nil, false
-			crowd := &s.Crowds[0]
-			crowd.Count, crowd.Arrive = viewers, scenario.Range{0, 30}
-			crowd.Upload = []scenario.Tier{{Share: c.phones, Mbps: scenario.Fixed(0.5)}, {Share: 1 - c.phones, Mbps: scenario.Range{2, c.most}}}
-			if crowd.Unreachable = 1 - c.open; c.open < 1 {
-				crowd.Symmetric = c.symmetric / crowd.Unreachable
+			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 70, 50, nil, false
+			s.Stream.SmallMbps, s.Crowds = crowd.Small.InMbps(), crowdsOf(crowd, s.Crowds[0])
+			crowd.OriginUpload = rateOf(s.Origin.UploadMbps)
+			plan, err := crowd.Plan(rateOf(s.Stream.Mbps))
+			if err != nil {
+				t.Fatal(err)
 			}
-			plan, err := capacity.Crowd{
-				Viewers: viewers, Phones: c.phones, Open: c.open, Symmetric: c.symmetric, OriginUpload: rateOf(s.Origin.UploadMbps),
-				Uploads: []capacity.Tier{{Share: 1, From: 2 * unit.Mbps, To: rateOf(c.most)}},
-			}.Advise(rateOf(s.Stream.Mbps))
-			played := play(t, s, Options{Workers: 1}).ViewersPeak
-			t.Logf("%d played. %s", played, plan.Text)
-			if off := float64(plan.Carried)/float64(played) - 1; err != nil || plan.Carried == viewers || off > tolerance || off < -tolerance {
-				t.Errorf("the plan is off by %.0f%%: %v", 100*off, err)
+			r := play(t, s, Options{Workers: 1})
+			for _, figure := range []struct {
+				name    string
+				planned int
+				share   float64
+			}{{"full", plan.Full, 1 - r.LostShare}, {"small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
+				played := figure.share * float64(crowd.Viewers)
+				t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
+				// A tenth of a count near zero would be under one viewer.
+				if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.02*float64(crowd.Viewers)) {
+					t.Errorf("the plan is off by over a tenth")
+				}
 			}
 		})
 	}
+}
+
+// crowdsOf returns a scenario's crowds for a plan's. It has each kind of viewer in its exact number, so that only their uploads are drawn.
+func crowdsOf(c capacity.Crowd, like scenario.Crowd) (crowds []scenario.Crowd) {
+	like.Arrive = scenario.Range{2, 30}
+	add := func(crowd scenario.Crowd, count, open, symmetric float64) {
+		for _, nat := range []struct{ share, unreachable, symmetric float64 }{{open, 0, 0}, {1 - open - symmetric, 1, 0}, {symmetric, 1, 1}} {
+			crowd.Name, crowd.Count = string(rune('a'+len(crowds))), int(math.Round(count*nat.share))
+			crowd.Unreachable, crowd.Symmetric = nat.unreachable, nat.symmetric
+			if crowd.Count > 0 {
+				crowds = append(crowds, crowd)
+			}
+		}
+	}
+	server, phone, program := like, like, like
+	server.Kind, server.Arrive, server.Upload = scenario.Relay, scenario.Range{0, 1}, []scenario.Tier{{Share: 1, Mbps: scenario.Fixed(c.ServerUpload.InMbps())}}
+	phone.Kind, phone.Upload = scenario.Phone, []scenario.Tier{{Share: 1, Mbps: scenario.Fixed(0.5)}}
+	program.Upload = nil
+	for _, t := range c.Uploads {
+		program.Upload = append(program.Upload, scenario.Tier{Share: t.Share, Mbps: scenario.Range{t.From.InMbps(), t.To.InMbps()}})
+	}
+	tab, slowPhone := program, phone
+	tab.Kind, slowPhone.DownloadMbps = scenario.Browser, &scenario.Range{0.6, 1.5}
+
+	phones, computers := float64(c.Viewers)*c.Phones, float64(c.Viewers)*(1-c.Phones)
+	add(server, float64(c.Servers), 1, 0)
+	add(program, computers*(1-c.Browsers), c.Open, c.Symmetric)
+	add(tab, computers*c.Browsers, 0, c.Symmetric)
+	add(phone, phones*(1-c.SlowLines), 0, c.SymmetricPhones)
+	add(slowPhone, phones*c.SlowLines, 0, c.SymmetricPhones)
+	return crowds
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/small"
 )
 
 func TestEitherRemedyLetsEveryoneInAndNoLessWould(t *testing.T) {
@@ -14,15 +15,19 @@ func TestEitherRemedyLetsEveryoneInAndNoLessWould(t *testing.T) {
 		t.Fatal(err)
 	}
 	const stream = 2 * unit.Mbps
-	for _, c := range []Crowd{{Phones: 0.7, Open: 0.25, Symmetric: 0.1}, {Phones: 0.3, Open: 0.1, Symmetric: 0.4}} {
+	for _, c := range []Crowd{
+		{Phones: 0.7, Open: 0.25, Symmetric: 0.1, SymmetricPhones: 0.1},
+		{Phones: 0.3, Open: 0.1, Symmetric: 0.4, SymmetricPhones: 0.4},
+		{Phones: 0.7, Browsers: 0.5, Open: 0.4, SymmetricPhones: 0.2, Small: small.DefaultRate},
+	} {
 		c.Viewers, c.Uploads, c.ServerUpload, c.OriginUpload = 200_000, uploads, UsualServer, 60*unit.Mbps
 		fits := func(servers int, stream unit.Rate) bool {
 			c := c
 			c.Servers = servers
-			a, err := c.Advise(stream)
+			a, err := c.Plan(stream)
 			return err == nil && a.Carried == c.Viewers
 		}
-		a, _ := c.Advise(stream)
+		a, _ := c.Plan(stream)
 		rate := unit.Mbps.Times(a.StreamMbps)
 		if fits(0, stream) || !fits(a.MoreServers, stream) || fits(a.MoreServers-1, stream) || !fits(0, rate) || fits(0, rate+rateStep) {
 			t.Errorf("%+v", a)
@@ -30,11 +35,41 @@ func TestEitherRemedyLetsEveryoneInAndNoLessWould(t *testing.T) {
 	}
 }
 
+func TestEveryViewerIsInOneCountAndTheAdvisedServersLightAll(t *testing.T) {
+	random, short := rand.New(rand.NewPCG(3, 4)), 0
+	for range 300 {
+		share := random.Float64
+		c := Crowd{
+			Viewers: 1 + random.IntN(1_000_000), Phones: share(), Uploads: []Tier{{1, 0, unit.Mbps.Times(30 * share())}}, Browsers: share(), Open: share() / 2, Symmetric: share() / 2,
+			SymmetricPhones: share(), SlowLines: share(), Servers: random.IntN(30), ServerUpload: UsualServer, OriginUpload: 60 * unit.Mbps, Small: small.DefaultRate,
+		}
+		with := func(more int) Plan {
+			c := c
+			c.Servers += more
+			p, err := c.Plan(2 * unit.Mbps)
+			if err != nil || min(p.Full, p.Small, p.NoPicture) < 0 || float64(p.Full) > float64(c.Viewers)*(1-c.Phones*c.SlowLines)+1 {
+				t.Fatalf("%+v: %+v, %v", c, p, err)
+			}
+			return p
+		}
+		p := with(0)
+		if p.NoPicture > 0 {
+			short++
+		}
+		if lit := with(p.ServersForPicture); lit.NoPicture > 0 || lit.Full < p.Full {
+			t.Errorf("%+v: %+v becomes %+v", c, p, lit)
+		}
+	}
+	if short < 30 {
+		t.Errorf("only %d crowds were short of upload", short)
+	}
+}
+
 func TestTheSentence(t *testing.T) {
 	for want, a := range map[string]Advice{
-		"The uploads can carry the audience of 1,000, and about 12,300 more.":                                                                                          Live(1000, 13_345, 2*unit.Mbps),
-		"The uploads can carry about 900 of the audience of 1,000. To let the rest in, it takes a stream of 1.8 Mbps, or 'umbra relay' on 1 more server of 1000 Mbps.": Live(1000, 900, 2*unit.Mbps),
-		"The uploads can carry about 10 of the audience of 100. To let the rest in, it takes 'umbra relay' on 1 more server of 1000 Mbps.":                             Live(100, 10, 2*unit.Mbps),
+		"The uploads can carry the full picture to the audience of 1,000, and about 12,300 more.":                                                                                          Live(1000, 0, 13_345, 2*unit.Mbps),
+		"The uploads can carry the full picture to about 900 of the audience of 1,000. To let the rest in, it takes a stream of 1.8 Mbps, or 'umbra relay' on 1 more server of 1000 Mbps.": Live(1000, 0, 900, 2*unit.Mbps),
+		"The uploads can carry the full picture to about 10 of the 80 who can take it. To let the rest in, it takes 'umbra relay' on 1 more server of 1000 Mbps.":                          Live(100, 20, 10, 2*unit.Mbps),
 	} {
 		if a.Text != want {
 			t.Errorf("got %q, want %q", a.Text, want)

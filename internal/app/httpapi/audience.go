@@ -45,7 +45,7 @@ func audienceOf(origin tree.Status) *Audience {
 	}
 	if admitted := a.Watching + a.Behind; admitted+a.Queue > a.QueueTooSlow && origin.Rate > 0 {
 		// One who is behind may have lost its place, as after a raise of the rate, so it does not prove that there is one.
-		a.Capacity = capacity.Live(admitted+a.Queue-a.QueueTooSlow, a.Watching+origin.Origin.Spare, origin.Rate)
+		a.Capacity = capacity.Live(admitted+a.Queue, a.QueueTooSlow, a.Watching+origin.Origin.Spare, origin.Rate)
 	}
 	return a
 }

@@ -1,0 +1,64 @@
+package capacity
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/small"
+	"umbra/internal/tuning"
+)
+
+const (
+	// slowestLine is the least download of a slow line, as on a crowded mast.
+	slowestLine = 600 * unit.Kbps
+	// fastestSlowLine is the most.
+	fastestSlowLine = 1500 * unit.Kbps
+	// lineMargin is how many times a picture's rate a line must download, for headers and repairs.
+	lineMargin = 1.25
+)
+
+// outcome is what a Crowd gets at one rate.
+type outcome struct {
+	room
+	// If there is a small picture, lit have either picture, and unlit have none for lack of upload.
+	lit, unlit float64
+}
+
+// class is viewers who can reach the same relays.
+type class struct{ computers, phones float64 }
+
+// ableTo returns how many of a class can download a picture of that rate.
+func (c Crowd) ableTo(rate unit.Rate, of class) float64 {
+	tooSlow := min(max(float64(rate.Times(lineMargin)-slowestLine)/float64(fastestSlowLine-slowestLine), 0), 1)
+	return of.computers + of.phones*(1-c.SlowLines*tooSlow)
+}
+
+// outcomeAt shares the upload out as the tree does: first the small picture for everybody, and then the full one for as many as the rest allows.
+func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
+	r := rates{full: stream}
+	r.small, _ = small.RateFor(c.Small, stream, c.OriginUpload) // zero says enough
+	open, all := c.supplies(r)
+	phones := float64(c.Viewers) * c.Phones
+	computers := float64(c.Viewers) - phones
+	strict := class{computers * c.Symmetric, phones * c.SymmetricPhones}
+	others := class{computers - strict.computers, phones - strict.phones}
+
+	if r.small != 0 {
+		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall)
+		litOthers := min(c.ableTo(r.small, others), usable*all.onlySmall-litStrict)
+		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
+		forStrict := litStrict * (1 + tuning.Default.StrictSpare)
+		open.full = r.fullBeside(forStrict, open)
+		all.full = r.fullBeside(forStrict+litOthers*(1+tuning.Default.SmallSpare), all)
+	}
+	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
+	o.room = room{places: usable * all.full, wanted: wideStrict + wideOthers}
+	if usable*open.full < wideStrict {
+		o.places = min(o.places, wideOthers+usable*open.full)
+	}
+	return o
+}
+
+// fullBeside returns how many can have the full picture, of viewers who would otherwise need so many small slots.
+func (r rates) fullBeside(smallSlots float64, s supply) float64 {
+	perFull := r.smallPerFull()
+	return max(0, min(s.full, (s.full*perFull+s.leftOver-smallSlots)/(perFull-1)))
+}
