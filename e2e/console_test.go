@@ -161,7 +161,7 @@ func TestConsoleSaysWhyKeepersCannotArchive(t *testing.T) {
 
 func TestConsoleWarnsOfAQueueAndOfASilentStream(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--upload", oneSlot)
+	origin := startOrigin(t, "--upload", oneSlot, "--small", "off")
 	publish(t, origin.RTMPURL, "-an")
 	watching := startViewer(t, origin.Link, "--max-upload", "1Mbps")
 	watching.waitState("live")
@@ -173,6 +173,38 @@ func TestConsoleWarnsOfAQueueAndOfASilentStream(t *testing.T) {
 	p.waitText("viewers", "1")
 	p.waitText("encoder-detail", "The stream has no sound")
 	p.look("console-queue")
+}
+
+func TestConsoleAndMetricsCountEachPersonInOnePicture(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--upload", "3.25Mbps") // one full slot and two small ones
+	publish(t, origin.RTMPURL)
+	startViewer(t, origin.Link, "--max-upload", "100kbps").waitState("live")
+	for _, flag := range []string{"--save-data", "--max-upload=100kbps"} {
+		nextSmall(t, followSmall(t, startViewer(t, origin.Link, flag).HTTP))
+	}
+	p := openPage(t, origin.HTTP)
+	waitCounts := func(full, small, none string) {
+		eventually(t, fmt.Sprintf("counts of %s, %s and %s", full, small, none), func() bool {
+			_, metrics := origin.get("/metrics")
+			has := func(id, metric, want string) bool {
+				return p.text(id) == want && strings.Contains(metrics, "\numbra_origin_"+metric+" "+want+"\n")
+			}
+			return has("viewers", "watching", full) && has("small", "small", small) && has("no-picture", "no_picture", none)
+		})
+	}
+	waitCounts("1", "2", "0")
+	p.waitText("audience-caveats", "or by choice: 1.")
+	p.waitText("capacity", "about 1 of the 2 who can take it")
+	p.waitText("small-picture", "at 300 kbps")
+	eventually(t, "no warning of a queue", func() bool { return !origin.warns("viewers-queued") })
+
+	for range 3 {
+		startViewer(t, origin.Link, "--max-upload", "100kbps")
+	}
+	waitCounts("1", "2", "3")
+	p.waitText("warnings", "not even the small one: 3 of 6")
+	p.look("console-pictures")
 }
 
 func TestConsoleDoesNotBlameTheBitrateForAStall(t *testing.T) {

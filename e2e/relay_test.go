@@ -29,7 +29,7 @@ func TestARelayCarriesViewersAndIsNotCountedAsOne(t *testing.T) {
 		origin.getJSON("/status", &s)
 		return s.Origin.Watching == viewers
 	})
-	openPage(t, origin.HTTP).waitText("capacity", "The uploads can carry the audience of 3, and about")
+	openPage(t, origin.HTTP).waitText("capacity", "The uploads can carry the full picture to the audience of 3, and about")
 	response, err := http.Get(relay.HTTP + "/live.m3u8")
 	must(t, err)
 	if response.Body.Close(); response.StatusCode != http.StatusNotFound {

@@ -68,6 +68,7 @@ type OriginStatus struct {
 	Pair          *PairStatus       // nil unless there are two origins
 	People        *wire.People      // nil for a few seconds after a restart or a stall, until the audience has been heard from
 	Small         uint32            // people who watch the small picture, and are not among People
+	SmallByNeed   uint32            // those of them who have a slow line, or save data
 	Caveats       census.Caveats    // of People
 	Reached       bool              // a question has come from as far away as the link is meant to work
 	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
@@ -88,7 +89,8 @@ func (s *OriginStatus) addSmall(now unit.Instant, small *census.Total) {
 	}
 	s.Small, s.People.Behind, s.People.Queued = people.Watching, s.People.Behind+people.Behind, s.People.Queued+people.Queued
 	caveats := small.Caveats(now, *people)
-	s.Caveats.TooSlow += caveats.TooSlow
+	s.SmallByNeed = min(caveats.AllSlow, s.Small)
+	s.Caveats.TooSlow += min(caveats.TooSlow, caveats.AllSlow-s.SmallByNeed)
 	s.Caveats.OutOfReach += caveats.OutOfReach
 }
 

@@ -11,7 +11,7 @@ import (
 // figuresIn returns the figures that an origin's console shows for this answer of /status.
 func figuresIn(status []byte) map[check.Figure]int {
 	var s struct {
-		Origin  struct{ Watching, Behind, Queue, Unheard, Unanswered int }
+		Origin  struct{ Watching, Small, Behind, Queue, Unheard, Unanswered int }
 		Backup  *struct{ Acting bool }
 		Archive struct {
 			CaughtUp bool `json:"caught_up"`
@@ -21,7 +21,7 @@ func figuresIn(status []byte) map[check.Figure]int {
 			}
 		}
 	}
-	s.Origin.Watching, s.Origin.Behind, s.Origin.Queue = check.NotKnown, check.NotKnown, check.NotKnown
+	s.Origin.Watching, s.Origin.Small, s.Origin.Behind, s.Origin.Queue = check.NotKnown, check.NotKnown, check.NotKnown, check.NotKnown
 	if json.Unmarshal(status, &s) != nil {
 		return nil
 	}
@@ -33,7 +33,7 @@ func figuresIn(status []byte) map[check.Figure]int {
 		archived = a.Origin.Chunks + a.Origin.Files
 	}
 	return map[check.Figure]int{
-		check.Watching: s.Origin.Watching, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue,
+		check.Watching: s.Origin.Watching, check.Small: s.Origin.Small, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue,
 		check.Unheard: s.Origin.Unheard, check.Unanswered: s.Origin.Unanswered, check.Archived: archived,
 	}
 }

@@ -40,6 +40,7 @@ interface Status {
   warnings: Warning[];
   origin?: OriginStatus;
   backup?: BackupStatus;
+  small_picture?: { state: string; mbps: number; why?: string };
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
   directing?: { version: string; clock_ms: number; had_backup: boolean; earlier_markers: Marker[] };
@@ -66,6 +67,9 @@ interface Showing {
 interface OriginStatus {
   run: string;
   watching: number;
+  small: number;
+  no_picture: number;
+  small_by_need?: number;
   behind: number;
   queue: number;
   unheard?: number;
@@ -75,10 +79,11 @@ interface OriginStatus {
   spare: number;
   posting: boolean;
   capacity?: { text: string };
-  lost_share?: number;
+  dark_share?: number;
   mean_lag_s?: number;
   owed_s: number;
   lost_s: number;
+  small_s: number;
 }
 
 interface Child {
@@ -226,7 +231,11 @@ interface Sample {
   mean_depth: number;
   max_depth: number;
   lost_share: number;
-  /** Added by the page. */
+  small: number;
+  small_share: number;
+  /** The page adds these. */
+  no_picture: number;
+  dark_percent: number;
   lost_percent: number;
 }
 

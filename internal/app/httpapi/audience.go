@@ -5,13 +5,17 @@ import (
 	"umbra/internal/tree"
 )
 
-// Audience counts the people of a broadcast. Each is in one of the three figures.
+// Audience counts the people of a broadcast. Each is in one of the first four figures.
 type Audience struct {
-	Watching int `json:"watching"` // playing
+	Watching int `json:"watching"` // playing the full picture
 	Small    int `json:"small"`    // playing the small picture
 	Behind   int `json:"behind"`   // admitted, but behind or cut off
-	Queue    int `json:"queue"`    // waiting to be admitted
-	// Unheard were counted lately and are not now. Each of the three figures may be too low by that many, unless they have left.
+	Queue    int `json:"queue"`    // waiting to be admitted to either picture
+	// NoPicture is the sum of Behind and Queue.
+	NoPicture int `json:"no_picture"`
+	// SmallByNeed is the part of Small that has a slow line, or saves data.
+	SmallByNeed int `json:"small_by_need"`
+	// Unheard were counted lately and are not now. Each of the four figures may be too low by that many, unless they have left.
 	Unheard int `json:"unheard"`
 	// Unanswered are browsers that are calling faster than the origin can connect them. The figures may lack those too.
 	Unanswered int `json:"unanswered"`
@@ -19,9 +23,11 @@ type Audience struct {
 	QueueTooSlow    int `json:"queue_too_slow"`
 	QueueOutOfReach int `json:"queue_out_of_reach"`
 
-	// LostShare is the share of the audience's seconds that were lost lately, in the queue or as gaps.
+	// LostShare is the share of the audience's seconds that were not played in the full picture lately.
 	LostShare float64 `json:"lost_share"`
-	// GapShare is the same for admitted viewers alone.
+	// DarkShare is the share that were played in neither picture.
+	DarkShare float64 `json:"dark_share"`
+	// GapShare is LostShare for the full picture's viewers alone.
 	GapShare float64 `json:"gap_share"`
 	// The lags include those who are cut off from the tree.
 	MeanLagS float64 `json:"mean_lag_s"`
@@ -39,13 +45,15 @@ func audienceOf(origin tree.Status) *Audience {
 	}
 	q, c := origin.Origin.Quality, origin.Origin.Caveats
 	a := &Audience{
-		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued),
+		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued), NoPicture: int(p.Behind + p.Queued),
+		Small: int(origin.Origin.Small), SmallByNeed: int(origin.Origin.SmallByNeed), DarkShare: q.Recent.DarkShare(),
 		Unheard: int(c.Unheard), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
-	if admitted := a.Watching + a.Behind; admitted+a.Queue > a.QueueTooSlow && origin.Rate > 0 {
+	everybody, unable := a.Watching+a.Small+a.NoPicture, a.SmallByNeed+a.QueueTooSlow
+	if everybody > unable && origin.Rate > 0 {
 		// One who is behind may have lost its place, as after a raise of the rate, so it does not prove that there is one.
-		a.Capacity = capacity.Live(admitted+a.Queue, a.QueueTooSlow, a.Watching+origin.Origin.Spare, origin.Rate)
+		a.Capacity = capacity.Live(everybody, unable, a.Watching+origin.Origin.Spare, origin.Rate)
 	}
 	return a
 }

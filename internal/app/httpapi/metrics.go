@@ -96,7 +96,7 @@ func collect(out chan<- prometheus.Metric, path string, value any) {
 
 // counterPaths are the figures that only rise while the process runs. One that ends in a dot stands for all below it.
 var counterPaths = []string{
-	"counters.", "datagrams.", "origin.dropped_chunks", "origin.jumps", "origin.owed_s", "origin.lost_s", "encoder.chunks", "player.gaps",
+	"counters.", "datagrams.", "origin.dropped_chunks", "origin.jumps", "origin.owed_s", "origin.lost_s", "origin.small_s", "encoder.chunks", "player.gaps",
 	"archive.pushed_bytes", "archive.keeper.served_bytes", "archive.keeper.repaired_bytes", "archive.keeper.damaged",
 }
 

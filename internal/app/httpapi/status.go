@@ -146,6 +146,7 @@ type Origin struct {
 	Jumps         int              `json:"jumps"`
 	OwedS         uint64           `json:"owed_s"` // seconds of the show, summed over the audience
 	LostS         uint64           `json:"lost_s"`
+	SmallS        uint64           `json:"small_s"` // the part of LostS that was played in the small picture
 	Posting       bool             `json:"posting"` // a POST /source is on air
 	Pair          *tree.PairStatus `json:"-"`       // what Status.Backup is made from
 }
@@ -219,7 +220,7 @@ func StatusOf(p peer.Status) Status {
 	}
 	if o := p.Origin; o.Run != 0 {
 		s.Origin = &Origin{Run: fmt.Sprintf("%08x%08x", o.Epoch, uint32(o.Run)), Pair: o.Pair, Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
-		s.Origin.OwedS, s.Origin.LostS = o.Quality.Total.Owed, o.Quality.Total.Lost
+		s.Origin.OwedS, s.Origin.LostS, s.Origin.SmallS = o.Quality.Total.Owed, o.Quality.Total.Lost, o.Quality.Total.Small
 		if !o.Reached {
 			s.Reach = "unknown"
 		}

@@ -38,14 +38,42 @@ func (w *audienceWatch) look(a httpapi.Audience, spare int) {
 		queue.Text = fmt.Sprintf("People waiting for their first picture: %d, though there are %d spare slots.", a.Queue, spare)
 		queue.Advice = "They may be unable to reach those slots, or their connections may be too slow. A volunteer's server with 'umbra relay' can be reached by everyone."
 	}
+	if a.Small > 0 {
+		queue = darkQueue(a)
+	}
 	waiting := w.queued >= standingQueue || w.tooFull >= fullQueue
 	w.health.RaiseIf(waiting, queue)
 
-	admitted := a.Watching + a.Behind
+	admitted := a.Watching + a.Small + a.Behind
 	w.health.RaiseIf(a.Behind > 0, troubleWarning("viewers-behind", float64(a.Behind)/float64(max(admitted, 1)),
 		fmt.Sprintf("Viewers who are behind or cut off: %d of %d.", a.Behind, admitted)))
 	w.health.RaiseIf(a.GapShare >= someShare, troubleWarning("viewers-losing", a.GapShare,
-		fmt.Sprintf("Viewers who have a place lost %.0f%% of the last %d seconds.", 100*a.GapShare, census.RecentSeconds)))
+		fmt.Sprintf("Viewers of the full picture lost %.0f%% of the last %d seconds.", 100*a.GapShare, census.RecentSeconds)))
+}
+
+// darkQueue is about those who have no picture while others have the small one. Waiting on the small picture is normal, and raises no warning.
+func darkQueue(a httpapi.Audience) health.Warning {
+	everybody := a.Watching + a.Small + a.Behind + a.Queue
+	w := health.Warning{
+		Code: "viewers-queued", Severity: severityOf(float64(a.Queue) / float64(everybody)),
+		Text:   fmt.Sprintf("People waiting in the queue with no picture, not even the small one: %d of %d.", a.Queue, everybody),
+		Advice: "If it lasts, run 'umbra relay' on more servers, which everybody can reach, or lower the stream's rate.",
+	}
+	if w.Severity == health.Notice {
+		w.Advice = "So few have usually just come. There is nothing to do."
+	}
+	return w
+}
+
+// severityOf returns that of a trouble which a share of the audience has.
+func severityOf(share float64) health.Severity {
+	switch {
+	case share < someShare:
+		return health.Notice
+	case share < manyShare:
+		return health.Degraded
+	}
+	return health.Critical
 }
 
 func streak(count int, holds bool) int {
@@ -58,14 +86,12 @@ func streak(count int, holds bool) int {
 // troubleWarning is about a share of the viewers who have been admitted.
 func troubleWarning(code string, share float64, text string) health.Warning {
 	w := health.Warning{
-		Code: code, Severity: health.Critical, Text: text,
+		Code: code, Severity: severityOf(share), Text: text,
 		Advice: "If it lasts, check the origin's internet connection and stop other uploads on it. " +
 			"If there are no spare slots, have volunteers with fast connections start watching.",
 	}
-	if share < someShare {
-		w.Severity, w.Advice = health.Notice, "So few usually have trouble with their own connections. There is nothing to do."
-	} else if share < manyShare {
-		w.Severity = health.Degraded
+	if w.Severity == health.Notice {
+		w.Advice = "So few usually have trouble with their own connections. There is nothing to do."
 	}
 	return w
 }

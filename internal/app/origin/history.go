@@ -44,11 +44,14 @@ type sample struct {
 	MeanDepth float64 `json:"mean_depth"`
 	MaxDepth  uint8   `json:"max_depth"`
 	LostShare float64 `json:"lost_share"`
+	Small     int     `json:"small"`
+	// SmallShare is the part of LostShare that was played in the small picture.
+	SmallShare float64 `json:"small_share"`
 }
 
 func sampleOf(s httpapi.Status) sample {
 	o, t := s.Origin, s.Subtree
-	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, o.MeanLagS, o.MaxLagS, t.MeanDepth, t.MaxDepth, o.LostShare}
+	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, o.MeanLagS, o.MaxLagS, t.MeanDepth, t.MaxDepth, o.LostShare, o.Small, o.LostShare - o.DarkShare}
 }
 
 // history is the last hour, for the console's charts. It is served from memory.

@@ -28,6 +28,10 @@ func TestWarningsFollowTheAudience(t *testing.T) {
 		{httpapi.Audience{Watching: 15}, 0, 1, ""},
 		{httpapi.Audience{Watching: 15, Queue: 12}, 77, 7, ""},
 		{httpapi.Audience{Watching: 15, Queue: 12}, 77, 2, "viewers-queued degraded"},
+		{httpapi.Audience{Watching: 400, Small: 600}, 0, 20, ""},
+		{httpapi.Audience{Watching: 400, Small: 600, Queue: 5}, 0, 2, "viewers-queued notice"},
+		{httpapi.Audience{Watching: 400, Small: 400, Queue: 200}, 0, 2, "viewers-queued critical"},
+		{httpapi.Audience{Watching: 10, Small: 985, Behind: 5}, 0, 1, "viewers-behind notice"},
 	} {
 		for range step.seconds {
 			watch.look(step.audience, step.spare)

@@ -16,6 +16,8 @@ type Caveats struct {
 	Unanswered int
 	// Stuck are those of the queue whom more room would not help.
 	wire.Stuck
+	// AllSlow is TooSlow with those who are not in the queue. In the small picture's tree, these could not use the full one.
+	AllSlow uint32
 }
 
 // Caveats returns those of the figures that People has returned.
@@ -26,7 +28,7 @@ func (t *Total) Caveats(now unit.Instant, shown wire.People) (c Caveats) {
 		most = max(most, everybody(tally.People))
 		c.TooSlow, c.OutOfReach = max(c.TooSlow, tally.TooSlow), max(c.OutOfReach, tally.OutOfReach)
 	}
-	c.TooSlow = min(c.TooSlow, shown.Queued)
+	c.AllSlow, c.TooSlow = c.TooSlow, min(c.TooSlow, shown.Queued)
 	c.OutOfReach = min(c.OutOfReach, shown.Queued-c.TooSlow)
 	c.Unheard = most - min(most, everybody(shown))
 	return c

@@ -21,14 +21,21 @@ type Seconds struct {
 	Owed   uint64 // one for each person who was there, in the queue or not
 	Lost   uint64 // those spent in the queue, and those that an admitted viewer never got
 	Queued uint64 // of Lost
+	Small  uint64 // of Queued, those that were played in the small picture
 }
 
 func (s *Seconds) add(more Seconds) {
 	s.Owed, s.Lost, s.Queued = s.Owed+more.Owed, s.Lost+more.Lost, s.Queued+more.Queued
+	s.Small += more.Small
 }
 
 // LostShare is from 0 to 1. A loss is known some seconds after it was owed, so over a short span more can be lost than owed.
 func (s Seconds) LostShare() float64 { return min(1, float64(s.Lost)/float64(max(s.Owed, 1))) }
+
+// DarkShare is LostShare with the small picture's seconds counted as played.
+func (s Seconds) DarkShare() float64 {
+	return Seconds{Owed: s.Owed, Lost: s.Lost - s.Small}.LostShare()
+}
 
 // GapShare is LostShare with the queue left out.
 func (s Seconds) GapShare() float64 {
@@ -42,9 +49,11 @@ type Quality struct {
 	MeanLag, MaxLag time.Duration
 }
 
-// AddQueue adds the seconds of others, who spent them all waiting for this picture.
+// AddQueue adds the seconds of the small picture's tree, whose viewers spent them all waiting for this picture.
 func (q *Quality) AddQueue(others Quality) {
-	queued := func(s Seconds) Seconds { return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed} }
+	queued := func(s Seconds) Seconds {
+		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.Lost, s.Owed)}
+	}
 	q.Recent.add(queued(others.Recent))
 	q.Total.add(queued(others.Total))
 }

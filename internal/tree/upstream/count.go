@@ -73,6 +73,8 @@ func (c *counter) countSelf(now, origin unit.Instant) {
 	c.relay.CountPlaying(origin, self, picture)
 	if self.Queued > 0 {
 		c.relay.CountStuck(c.stuck(now))
+	} else if self.Watching > 0 && c.u.node.Small() && (c.u.twin.rest.forgone || c.u.twin.LineIsSlow(now)) {
+		c.relay.CountStuck(wire.Stuck{TooSlow: 1})
 	}
 }
 

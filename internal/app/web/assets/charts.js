@@ -7,6 +7,7 @@ import { compact, count, percent, seconds, utc } from "./format.js";
 const MAX_SAMPLES = 3600;
 const LEAST_SPAN_S = 60;
 const HEIGHT = 150;
+const LINE_COLOURS = ["--corona", "--sky", "--bad"];
 /** Samples come each second. Between two that are further apart than this, the origin was down. */
 const OUTAGE_MS = 2500;
 
@@ -15,8 +16,8 @@ const colour = (/** @type {string} */ name) => style.getPropertyValue(name);
 
 /** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>, needsViewers?: boolean}[]} */
 const CHARTS = [
-  { id: "chart-audience", show: count, lines: { viewers: "Watching", behind: "Behind" } },
-  { id: "chart-lost", show: (n) => percent(n / 100), lines: { lost_percent: "In the queue or as gaps" } },
+  { id: "chart-audience", show: count, lines: { viewers: "Full", small: "Small", no_picture: "None" } },
+  { id: "chart-lost", show: (n) => percent(n / 100), lines: { dark_percent: "No picture", lost_percent: "Not in full" } },
   { id: "chart-room", show: count, lines: { spare: "Spare", queue: "Queued" } },
   { id: "chart-lag", show: seconds, lines: { mean_lag_s: "Mean", max_lag_s: "Worst" }, needsViewers: true },
   { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" }, needsViewers: true },
@@ -49,7 +50,7 @@ const plots = CHARTS.map(({ id, show, lines, needsViewers }) => {
       { class: "time" },
       ...Object.values(lines).map((label, i) => ({
         label,
-        stroke: colour(i ? "--sky" : "--corona"),
+        stroke: colour(LINE_COLOURS[i]),
         fill: i ? undefined : `${colour("--corona")}1c`,
         dash: i ? [5, 3] : undefined,
         width: 1.5,
@@ -76,7 +77,11 @@ async function fetchSamples(run) {
   /** @type {Sample[]} */
   const fresh = await request(`/history?after=${run === sampledRun ? samples.at(-1)?.time_ms ?? 0 : 0}`).catch(() => []);
   if (!fresh.length) return;
-  for (const sample of fresh) sample.lost_percent = 100 * sample.lost_share;
+  for (const sample of fresh) {
+    sample.no_picture = sample.queue + sample.behind;
+    sample.lost_percent = 100 * sample.lost_share;
+    sample.dark_percent = 100 * (sample.lost_share - sample.small_share);
+  }
   const earlier = run === sampledRun ? samples.filter((sample) => sample.time_ms < fresh[0].time_ms) : [];
   samples = earlier.concat(fresh).slice(-MAX_SAMPLES);
   [sampledRun, sampledAt] = [run, Date.now()];

@@ -32,6 +32,8 @@ function showAudience(status) {
   const tree = origin && status?.subtree.size ? status.subtree : undefined;
   write({
     "viewers": figure(origin?.watching, count),
+    "small": figure(origin?.small, count),
+    "no-picture": figure(origin?.no_picture, count),
     "spare": figure(origin?.spare, count),
     "queue": figure(origin?.queue, count),
     "behind": figure(origin?.behind, count),
@@ -47,29 +49,34 @@ function showAudience(status) {
 
 /** Says what the counts of people leave out. @param {Status["origin"]} origin */
 function describeCaveats(origin) {
-  const { unheard, unanswered, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+  const { unheard, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
   return [
     unheard && `Not heard from in the last few seconds: ${count(unheard)}. They may have left, or be missing from these counts.`,
     unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
+    byNeed && `On the small picture because of a slow line, or by choice: ${count(byNeed)}.`,
     outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
     tooSlow && `In the queue because their download is too slow: ${count(tooSlow)}.`,
   ].filter(Boolean).join(" ");
 }
 
-/** From these shares on, the audience's loss is shown as degraded and as critical. */
+/** From these shares on, the seconds with no picture are shown as degraded and as critical. */
 const SOME_LOST = 0.001, MUCH_LOST = 0.05;
 
 /** @param {Status["origin"]} origin */
 function showLosses(origin) {
-  const share = origin?.lost_share;
-  const measured = !!origin && share !== undefined && origin.watching + origin.behind + origin.queue > 0;
+  const share = origin?.dark_share;
+  const measured = !!origin && share !== undefined && origin.watching + origin.small + origin.no_picture > 0;
   if (measured) say("lost", percent(share), share >= MUCH_LOST ? "critical" : share >= SOME_LOST ? "degraded" : "good");
   else say("lost", "–", "plain");
-  write({
-    "lost-detail": origin?.owed_s
-      ? `Since the origin started, the audience has lost ${percent(Math.min(1, origin.lost_s / origin.owed_s))} of its seconds, in the queue or as gaps.`
-      : "",
-  });
+  write({ "lost-detail": describeTotals(origin) });
+}
+
+/** @param {Status["origin"]} origin */
+function describeTotals(origin) {
+  if (!origin?.owed_s) return "";
+  const share = (/** @type {number} */ part) => percent(Math.min(1, part / origin.owed_s));
+  return `Since the origin started, the audience has had no picture for ${share(origin.lost_s - origin.small_s)} of its seconds` +
+    (origin.small_s ? `, and the small one for ${share(origin.small_s)}.` : ".");
 }
 
 /** @param {Status | null} status */
@@ -97,10 +104,26 @@ function describeSource(status) {
   return ["No encoder is connected", `Set it to H.264 and AAC, a keyframe every second, and a constant ${stream_mbps} Mbps or a little less in all.`];
 }
 
+/** How the small picture is made, by its state. @type {Record<string, string>} */
+const SMALL_PICTURE = {
+  off: "There is no small picture",
+  waiting: "The small picture will be sent at RATE",
+  encoded: "ffmpeg makes the small picture, at RATE",
+  thinned: "The small picture is a still every few seconds, at RATE",
+  black: "The small picture is black",
+  supplied: "The source sends the small picture, at RATE",
+};
+
+/** @param {Status["small_picture"]} small */
+function describeSmall(small) {
+  if (!small) return "";
+  return SMALL_PICTURE[small.state].replace("RATE", `${Math.round(1000 * small.mbps)} kbps`) + (small.why ? `, because ${small.why}.` : ".");
+}
+
 /** @param {Status | null} status */
 function showEncoder(status) {
   const [heading, detail] = describeSource(status);
-  write({ "encoder": heading, "encoder-detail": detail });
+  write({ "encoder": heading, "encoder-detail": detail, "small-picture": status?.state === "ended" ? "" : describeSmall(status?.small_picture) });
   const encoder = status?.state === "ended" ? undefined : status?.encoder;
   show({ "encoder-figures": !!encoder?.connected });
   if (!encoder) return;
