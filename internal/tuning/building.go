@@ -44,6 +44,8 @@ const (
 	MeetTime = 2500 * time.Millisecond
 	// UsualMeeting is how long nearly every meeting takes, besides the two round trips to the directory.
 	UsualMeeting = 350 * time.Millisecond
+	// PathOpensIn is how long after the answer a screen goes on waiting for a local path. Real ones took 0.05 to 0.5 s.
+	PathOpensIn = 600 * time.Millisecond
 	// FirstShun is how long a screen leaves alone a neighbour that it could not reach. Each further failure adds to that.
 	FirstShun = 5 * time.Second
 	// LastShun bounds that time, which soon applies among strangers behind a carrier's address.
@@ -60,6 +62,8 @@ const (
 	GrantTime = 300 * time.Millisecond
 	// SeekFor is the longest that a screen looks for a place in a known building before it goes outside.
 	SeekFor = 3 * time.Second
+	// SeekPerScreen is added to that for each screen at the address, because a crowd that comes at once takes longer to seat.
+	SeekPerScreen = 40 * time.Millisecond
 	// CheatedAfter is how long a parent that says it has the stream may fail to deliver it.
 	CheatedAfter = 1500 * time.Millisecond
 	// MeritLasts is how long a head keeps its claim after its feed has stopped. An ordinary repair is over by then.
@@ -76,4 +80,28 @@ const (
 	ShallowIndoors = 3
 	// ImproveEvery is about how often a screen that has a place looks for a better one, if there is one.
 	ImproveEvery = 6 * time.Second
+)
+
+// Screens that share a line and cannot reach each other.
+const (
+	// SqueezedAfter is how long a line must be full for a screen to tell its directory. It is longer than a keyframe's burst.
+	SqueezedAfter = 600 * time.Millisecond
+	// LeastSqueezed is how many screens at one address must say so together before their line counts as crowded.
+	LeastSqueezed = 3
+	// SqueezedOneIn is the least part of the screens at the address that they must be. A carrier's address always has a few in trouble.
+	SqueezedOneIn = 8
+	// SqueezedTogether is the time within which they must say so.
+	SqueezedTogether = 10 * time.Second
+	// CrowdedFor is how long the line then counts as crowded.
+	CrowdedFor = 5 * time.Minute
+	// SettledAfter is how long a screen must have had its picture to keep it against those that come later.
+	SettledAfter = 10 * time.Second
+	// NewcomerBears is how long any other bears a full line before it goes without a picture. Those with the full picture have gone by then.
+	NewcomerBears = 600 * time.Millisecond
+	// SettledBears is the same for a settled one, which must be late as well.
+	SettledBears = 4 * time.Second
+	// TryLeastEvery is about the time between two tries for a picture on a crowded line, at first. It grows fourfold.
+	TryLeastEvery = time.Second
+	// FullTriesRarer is how much rarer the tries for the full picture are, where there is a small one.
+	FullTriesRarer = 4
 )

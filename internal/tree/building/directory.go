@@ -39,14 +39,20 @@ type Directory struct {
 	budget       unit.Bucket
 }
 
-type address struct{ listings []listing }
+type address struct {
+	listings     []listing
+	crowdedUntil unit.Instant
+	squeezed     int // the most screens that have said so together, while it has been crowded
+}
 
 type listing struct {
 	wire.Door
-	addr, via netip.AddrPort
-	at        unit.Instant
-	calledAt  unit.Instant // when its introducer was last asked to call it back
-	proven    bool         // it has shown that it receives at the address
+	addr, via  netip.AddrPort
+	at         unit.Instant
+	calledAt   unit.Instant // when its introducer was last asked to call it back
+	squeeze    wire.Squeeze // that it last felt, at squeezedAt
+	squeezedAt unit.Instant
+	proven     bool // it has shown that it receives at the address
 }
 
 // NewDirectory returns a directory that sends by way of conns.
@@ -91,7 +97,12 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 	if wire.ScopeOf(from.Addr()) == wire.Public {
 		a := d.at(now, from)
 		answer.Doors, answer.Company = a.doorsFor(now, &m.Self, d.rand)
-		d.list(a, listing{Door: m.Self, addr: from, via: m.Via, at: now, proven: m.Pass == answer.Pass})
+		fresh := listing{Door: m.Self, addr: from, via: m.Via, at: now, proven: m.Pass == answer.Pass}
+		if len(answer.Doors) == 0 || answer.Doors[0].Absent { // it will go outside now, and the next visitor must wait for it
+			fresh.Head.Merit |= wire.AsksOutside
+		}
+		d.list(a, fresh, m.Squeeze)
+		a.describe(now, answer)
 	}
 	d.send(now, from, &wire.Indoors{Doors: answer})
 }
@@ -111,10 +122,48 @@ func (d *Directory) at(now unit.Instant, addr netip.AddrPort) *address {
 	return a
 }
 
-// life is short for a screen that nobody would call back: a phone, or one below a head.
+// describe tells a visitor how many screens the address has, and how they fare.
+func (a *address) describe(now unit.Instant, m *wire.Doors) {
+	unreached, squeezed, starved, yielding := 0, 0, 0, false
+	for i := range a.listings {
+		l := &a.listings[i]
+		if l.Unreached && l.proven {
+			unreached++
+		}
+		if l.squeeze == wire.NoSqueeze || now.Sub(l.squeezedAt) > tuning.SqueezedTogether {
+			continue
+		}
+		squeezed++
+		switch {
+		case now.Sub(l.squeezedAt) > tuning.PresentFor:
+		case l.squeeze == wire.FullSqueezed:
+			yielding = true
+		case now.Sub(l.squeezedAt) < tuning.ListEvery:
+			starved++
+		}
+	}
+	if now >= a.crowdedUntil {
+		a.squeezed = 0
+	}
+	if squeezed >= max(tuning.LeastSqueezed, len(a.listings)/tuning.SqueezedOneIn) {
+		a.crowdedUntil, a.squeezed = now.Add(tuning.CrowdedFor), max(a.squeezed, squeezed)
+	}
+	m.Screens, m.Apart, m.Squeezed = uint16(len(a.listings)), unreached > 0, uint16(a.squeezed)
+	switch {
+	case a.squeezed > 0 && starved >= tuning.LeastSqueezed && !yielding:
+		m.Squeeze = wire.AllSqueezed
+	case a.squeezed > 0:
+		m.Squeeze = wire.FullSqueezed
+	}
+}
+
+// life is short for a screen that nobody would call back: one below a head, or a phone, which is kept only to be counted.
 func (l *listing) life() time.Duration {
-	if l.Depth > 0 || l.Head.Merit&wire.FeedsIndoors == 0 {
+	switch {
+	case l.Depth > 0:
 		return tuning.PresentFor
+	case l.Head.Merit&wire.FeedsIndoors == 0:
+		return 2 * tuning.LastCompanyVisit
 	}
 	return 2 * tuning.LoneVisitEvery
 }
@@ -127,9 +176,15 @@ func (a *address) find(id identity.ID) *listing {
 }
 
 // list adds or renews a listing. A visit whose source may be forged does not displace a screen that is surely there.
-func (d *Directory) list(a *address, fresh listing) {
+func (d *Directory) list(a *address, fresh listing, felt wire.Squeeze) {
 	mayReplace := func(l *listing) bool { return fresh.proven || !l.proven || fresh.at.Sub(l.at) > tuning.PresentFor }
 	old := a.find(fresh.ID)
+	if old != nil {
+		fresh.squeeze, fresh.squeezedAt = old.squeeze, old.squeezedAt
+	}
+	if felt != wire.NoSqueeze && fresh.proven {
+		fresh.squeeze, fresh.squeezedAt = felt, fresh.at
+	}
 	if old == nil && len(a.listings) < maxListings {
 		a.listings, d.listed = append(a.listings, fresh), d.listed+1
 		return

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tuning"
 )
@@ -177,12 +178,12 @@ func (f *family) shareDoors(hasBest bool) {
 // hello returns what the screen tells every neighbour.
 func (f *family) hello() wire.Hello {
 	s := f.s
-	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
+	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), SlowLine: s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
 	for picture := range s.feeds {
 		m.Flowing[picture] = s.feeds[picture].Flowing
 	}
 	if f.parent != nil {
-		m.Best = f.parent.said.Best
+		m.Best, m.SlowLine = f.parent.said.Best, f.parent.said.SlowLine
 	}
 	return m
 }

@@ -1,6 +1,7 @@
 package building
 
 import (
+	"cmp"
 	"slices"
 
 	"umbra/internal/base/bounded"
@@ -25,16 +26,19 @@ type meetings struct {
 	backoff unit.Backoff
 	// failed counts the screens in a row that answered through the directory, and to which no path opened.
 	failed int
+	// refuted also counts those to which a path should have opened by now.
+	refuted int
 }
 
 type meeting struct {
 	peer   identity.ID
 	by     directory
+	absent bool // as the directory listed the peer
 	began  unit.Instant
 	sentAt unit.Instant // zero while this end's card is owed
 	// offer is the card of a peer that has called. It is nil if this end has.
-	offer    wire.Card
-	answered bool // the peer has answered this end's call
+	offer      wire.Card
+	answeredAt unit.Instant // when the peer first answered this end's call, or zero
 }
 
 type shunned struct {
@@ -64,9 +68,9 @@ func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
 }
 
 // call starts to meet a screen that the directory has named.
-func (ms *meetings) call(now unit.Instant, peer identity.ID) {
-	if ms.with(peer, false) == nil && len(ms.open) < maxMeetings {
-		ms.open = append(ms.open, &meeting{peer: peer, by: ms.s.visits.current(), began: now})
+func (ms *meetings) call(now unit.Instant, door *wire.Door) {
+	if ms.with(door.ID, false) == nil && len(ms.open) < maxMeetings {
+		ms.open = append(ms.open, &meeting{peer: door.ID, absent: door.Absent, by: ms.s.visits.current(), began: now})
 	}
 }
 
@@ -75,7 +79,7 @@ func (ms *meetings) onRing(now unit.Instant, by directory, ring *wire.Ring) {
 	switch {
 	case len(ring.Card) == 0:
 	case ring.Answer && m != nil:
-		m.answered = true
+		m.answeredAt = cmp.Or(m.answeredAt, now)
 		ms.s.lan.Meet(m.peer, ring.Card)
 	case ring.Answer:
 	case m != nil:
@@ -87,6 +91,12 @@ func (ms *meetings) onRing(now unit.Instant, by directory, ring *wire.Ring) {
 
 func (ms *meetings) advance(now unit.Instant) unit.Instant {
 	ms.open = slices.DeleteFunc(ms.open, func(m *meeting) bool { return ms.step(now, m) })
+	ms.refuted = ms.failed
+	for _, m := range ms.open {
+		if m.answeredAt != 0 && now.Sub(m.answeredAt) > tuning.PathOpensIn {
+			ms.refuted++
+		}
+	}
 	if len(ms.open) == 0 {
 		return unit.Never
 	}
@@ -106,7 +116,7 @@ func (ms *meetings) step(now unit.Instant, m *meeting) (over bool) {
 		return true
 	case s.lan.Reaches(m.peer):
 		s.greet(now, m.peer)
-	case !m.answered && now.Sub(m.sentAt) >= tuning.RingEvery:
+	case m.answeredAt == 0 && now.Sub(m.sentAt) >= tuning.RingEvery:
 		ms.send(now, m, s.lan.Offer(m.peer))
 	}
 	return false
@@ -123,7 +133,11 @@ func (ms *meetings) send(now unit.Instant, m *meeting, card wire.Card) bool {
 }
 
 func (ms *meetings) giveUp(now unit.Instant, m *meeting) {
-	if m.answered {
+	if m.answeredAt == 0 && !m.absent { // the cards may have been lost on a full line
+		ms.shun(m.peer, now.Add(tuning.FirstShun))
+		return
+	}
+	if m.answeredAt != 0 {
 		ms.failed++
 	}
 	ms.shun(m.peer, now.Add(ms.backoff.Next(ms.s.rand, tuning.FirstShun, tuning.LastShun)))

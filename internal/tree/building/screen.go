@@ -30,13 +30,18 @@ const lookEvery = 50 * time.Millisecond
 
 // Reception is how one picture is reaching a screen.
 type Reception struct {
-	Wanted  bool        // the screen has the picture or is trying to get it
-	Parent  identity.ID // zero if none
-	Indoors bool        // the parent is
-	Flowing bool        // the screen could pass the picture on
-	Healthy bool        // the parent keeps up, or is catching up
-	Silent  bool        // nothing comes from the parent
-	Relays  bool        // the screen has children outside
+	Wanted   bool        // the screen has the picture or is trying to get it
+	Parent   identity.ID // zero if none
+	Indoors  bool        // the parent is
+	Flowing  bool        // the screen could pass the picture on
+	Healthy  bool        // the parent keeps up, or is catching up
+	Silent   bool        // nothing comes from the parent
+	Relays   bool        // the screen has children outside
+	Strained bool        // the picture comes through a queue, or with heavy loss
+	Late     bool        // it trails the origin by more than it should
+	Fitted   bool        // it has come fast enough for a while
+	SlowLine bool        // the line has proved too slow for it
+	HasSmall bool        // the broadcast has a small picture
 	// Introducer is an open peer that can reach the screen, or zero.
 	Introducer netip.AddrPort
 }
@@ -58,6 +63,10 @@ type Guide struct {
 	Member bool
 	// Shared says that the head gets this picture, so a feed of the screen's own only competes with that.
 	Shared bool
+	// Barred says that the line has no room for this picture, so the screen must give up its place outside.
+	Barred bool
+	// SlowLine says that the head has found the line too slow for the full picture.
+	SlowLine bool
 	// Heir says that it should keep a standby outside.
 	Heir bool
 }
@@ -95,6 +104,8 @@ type Screen struct {
 	heir       bool
 	search     search
 	watch      watch
+	crowding   crowding
+	lot        uint8 // random, to stagger what many screens would do at once
 
 	lookAt, wakeAt unit.Instant
 }
@@ -110,7 +121,7 @@ func NewScreen(now unit.Instant, cfg Config) *Screen {
 	s := &Screen{node: cfg.Node, lan: cfg.LAN, rand: randomFrom(cfg.Seed, "screen"), browser: cfg.LAN.Traits().Browser, leaf: cfg.Leaf, server: cfg.Server}
 	s.visits, s.meetings = visits{s: s}, meetings{s: s}
 	s.family = family{s: s, path: []identity.Tag{s.node.ID.Tag()}, size: 1}
-	s.search.began = now
+	s.search.began, s.lot = now, uint8(s.rand.Uint32())
 	return s
 }
 
@@ -162,7 +173,8 @@ func (s *Screen) onDoors(now unit.Instant, from netip.AddrPort, m *wire.Doors) {
 	if !current {
 		return
 	}
-	s.search.doors = m.Doors
+	s.hearOfCrowding(now, m)
+	s.search.doors, s.search.apart = m.Doors, m.Apart
 	if s.search.heard == 0 {
 		s.search.heard = now
 	}
@@ -191,6 +203,7 @@ func (s *Screen) Advance(now unit.Instant) unit.Instant {
 		}
 	}
 	s.family.update(now)
+	s.shareLine(now)
 	s.seek(now)
 	s.wakeAt = min(s.meetings.advance(now), s.visits.advance(now))
 	s.sendHellos(now)
@@ -280,7 +293,7 @@ func (s *Screen) head() wire.Head {
 func (s *Screen) door() wire.Door {
 	children := len(s.family.children)
 	return wire.Door{
-		ID: s.node.ID, Head: s.head(), Depth: uint8(len(s.family.path) - 1),
+		ID: s.node.ID, Head: s.head(), Depth: uint8(len(s.family.path) - 1), Unreached: s.meetings.refuted > 0 && s.head().Screens == 1,
 		Free: uint8(max(0, s.places-children)), Spare: uint8(max(0, s.places*tuning.FeedsInNeed-children)),
 	}
 }
@@ -296,13 +309,13 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	}
 	parent := s.family.parent
 	if parent == nil {
-		seeking := s.search.began != 0
-		return Guide{Pause: seeking, StayIn: seeking && s.metAt != 0, Member: seeking && s.metAt != 0}
+		barred, housed := s.crowding.shares[picture].barred, s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
+		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred}
 	}
 	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
 	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
 	stay := !s.watch.outing && !byItself
-	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
+	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
 		g.Feeder = parent.id
 	}

@@ -13,12 +13,16 @@ import (
 // callsAtOnce is how many screens a seeker calls together. After a mass failure, some of those that are listed have gone.
 const callsAtOnce = 2
 
+// visitsBeforeGoing is how many of a new screen's visits go unanswered before it takes a place outside.
+const visitsBeforeGoing = 4
+
 // search is a screen's look for a place indoors. A new screen and an orphan keep off the line while it lasts.
 type search struct {
 	began  unit.Instant // zero while there is none
 	asked  unit.Instant // when the screen could first ask the directory
 	heard  unit.Instant // when that first answered
 	doors  []wire.Door  // from its last answer, which is kept after the search
+	apart  bool         // likewise: some screens at the address have failed to reach each other
 	lost   identity.ID  // the parent whose loss began the search
 	nextAt unit.Instant // when a screen that has a place may look for a better one
 }
@@ -40,6 +44,7 @@ func (s *Screen) orphaned(now unit.Instant, lost identity.ID) {
 	if !s.heir {
 		s.search.began = now
 	}
+	s.watch.restart()
 	s.heir, s.visits.called = false, true
 	s.visits.hurry()
 }
@@ -111,22 +116,35 @@ func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
 func (s *Screen) callDoors(now unit.Instant) {
 	for i := range s.search.doors {
 		d := &s.search.doors[i]
-		if s.meetings.hopeful(now) < callsAtOnce && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) {
-			s.meetings.call(now, d.ID)
+		if s.meetings.hopeful(now) < callsAtOnce && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) && s.worthCalling(d) {
+			s.meetings.call(now, d)
 		}
 	}
+}
+
+// worthCalling spares strangers each other's calls. A screen that has failed to reach several tries only real buildings.
+func (s *Screen) worthCalling(d *wire.Door) bool {
+	return d.Head.Screens > 1 || s.meetings.failed < wire.MaxDoors && !(d.Unreached && (d.Absent || s.meetings.failed > 0))
 }
 
 func (s *Screen) mayBeThere(now unit.Instant, d *wire.Door) bool {
 	return !s.meetings.shuns(now, d.ID) && (d.ID != s.search.lost || s.search.began == 0)
 }
 
-// hopeless reports whether the screen should stop waiting for its neighbours. A stranger behind a carrier's address
-// must hardly notice the wait, so it is long only where there are signs of a building.
+// inBuilding reports whether the screen has good reason to expect a place indoors.
+func (s *Screen) inBuilding() bool {
+	return s.metAt != 0 || !s.search.apart && slices.ContainsFunc(s.search.doors, func(d wire.Door) bool { return !d.Absent })
+}
+
+// hopeless reports whether the screen should stop waiting for its neighbours.
 func (s *Screen) hopeless(now unit.Instant) bool {
 	q, v := &s.search, &s.visits
 	if q.asked == 0 && len(v.ranked) > 0 {
 		q.asked = now
+	}
+	longest := tuning.SeekFor
+	if q.lost.IsZero() { // a new screen has no seconds to lose
+		longest += tuning.SeekPerScreen * time.Duration(min(s.crowding.screens, maxListings))
 	}
 	switch {
 	case s.server || !v.possible():
@@ -134,20 +152,22 @@ func (s *Screen) hopeless(now unit.Instant) bool {
 	case q.asked == 0:
 		return false
 	case q.heard == 0 && s.metAt != 0:
-		return now.Sub(q.asked) > tuning.SeekFor
-	case q.heard == 0:
-		return now.Sub(q.asked) > v.answerTime(now)*time.Duration(min(len(v.ranked), 2))
-	case now.Sub(q.heard) > tuning.SeekFor:
+		return now.Sub(q.asked) > longest
+	case q.heard == 0: // a line that took long to bring the screen's address may be full of other new screens
+		return now.Sub(q.asked) > max(v.answerTime(now)*visitsBeforeGoing, min(2*q.asked.Sub(q.began), longest))
+	case now.Sub(q.heard) > longest || s.metAt == 0 && s.meetings.refuted >= min(len(q.doors), callsAtOnce):
 		return true
 	}
-	early := now.Sub(q.heard) <= s.meetingTime()
-	return !slices.ContainsFunc(q.doors, func(d wire.Door) bool {
-		if n := s.neighbour(d.ID); n != nil && n.said != nil {
-			d = n.said.Door
-		}
-		call := s.meetings.with(d.ID, false)
-		dead := call != nil && !call.answered && s.meetings.overdue(now, call)
-		building := s.metAt != 0 || d.Head.Screens >= 2*tuning.ScreensPerDoor
-		return !d.Absent && !dead && attracts(&d, new(s.door())) && s.mayBeThere(now, &d) && (early || building)
-	})
+	return !slices.ContainsFunc(q.doors, func(d wire.Door) bool { return s.worthWaitingFor(now, &d) })
+}
+
+// worthWaitingFor is false for most doors at an address that has strangers, who must not notice the search.
+func (s *Screen) worthWaitingFor(now unit.Instant, d *wire.Door) bool {
+	if n := s.neighbour(d.ID); n != nil && n.said != nil {
+		d = &n.said.Door
+	}
+	call := s.meetings.with(d.ID, false)
+	dead := !s.search.lost.IsZero() && call != nil && call.answeredAt == 0 && s.meetings.overdue(now, call)
+	likely := s.inBuilding() || d.Head.Screens >= 2*tuning.ScreensPerDoor
+	return likely && !d.Absent && !dead && attracts(d, new(s.door())) && s.mayBeThere(now, d)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
 
 // Status is what a page may say of a screen's building.
@@ -18,6 +19,8 @@ type Status struct {
 	Unreached bool
 	// NoRelay says that the screen has reached its building, and found no place there. One more computer would feed it.
 	NoRelay bool
+	// Crowded says that the screen does without a picture, because screens that it cannot reach have filled its line.
+	Crowded bool
 }
 
 // Status returns the screen's.
@@ -32,6 +35,7 @@ func (s *Screen) Status() (status Status) {
 		return status
 	}
 	status.Unreached = s.meetings.failed > 0
+	status.Crowded = s.crowding.shares[chunk.Full].barred || s.crowding.shares[chunk.Small].barred
 	status.NoRelay = s.places == 0 && slices.ContainsFunc(s.search.doors, func(d wire.Door) bool { return !d.Absent && !takes(vacancyAt(&d), noVacancy) })
 	return status
 }

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -46,9 +47,10 @@ type directory struct {
 
 // listed is the part of a listing whose change is worth a visit.
 type listed struct {
-	head    wire.Head // without its size
-	vacancy wire.Vacancy
-	via     netip.AddrPort
+	head      wire.Head // without its size
+	vacancy   wire.Vacancy
+	via       netip.AddrPort
+	unreached bool
 }
 
 func familyOf(addr netip.Addr) int {
@@ -150,7 +152,8 @@ func (v *visits) crowdPause() time.Duration {
 // due returns when the next visit is.
 func (v *visits) due(now unit.Instant) unit.Instant {
 	s := v.s
-	eager := s.seeking() || s.family.standing
+	rivalled := v.company && !s.search.apart && s.family.parent == nil && (s.feeds[chunk.Full].Strained || s.feeds[chunk.Small].Strained)
+	eager := rivalled || s.seeking() || s.family.standing || s.crowding.felt != wire.NoSqueeze
 	news := v.told != v.listing()
 	wait := v.pause
 	switch {
@@ -169,7 +172,7 @@ func (v *visits) due(now unit.Instant) unit.Instant {
 	case s.family.parent != nil || s.node.Quitting:
 		return unit.Never
 	case v.misses > 0:
-		wait = min(v.crowdPause()<<min(v.misses, 8), max(v.crowdPause(), tuning.LoneVisitEvery))
+		wait = min(v.crowdPause()<<min(max(0, v.misses-2*visitsBeforeGoing), 8), max(v.crowdPause(), tuning.LoneVisitEvery))
 	case news && s.places > 0:
 		wait = min(wait, v.crowdPause())
 	}
@@ -179,7 +182,7 @@ func (v *visits) due(now unit.Instant) unit.Instant {
 func (v *visits) listing() listed {
 	door := v.s.door()
 	door.Head.Screens = 0
-	return listed{door.Head, vacancyAt(&door), v.s.introducer}
+	return listed{door.Head, vacancyAt(&door), v.s.introducer, door.Unreached}
 }
 
 func (v *visits) advance(now unit.Instant) unit.Instant {
@@ -193,7 +196,7 @@ func (v *visits) advance(now unit.Instant) unit.Instant {
 	v.nonce, v.told, v.sentAt = cmp.Or(v.nonce, s.rand.Uint32()), v.listing(), now
 	v.misses++
 	for _, d := range v.ranked[:v.reach] {
-		s.send(now, d.addr, &wire.Indoors{Visit: &wire.Visit{Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer}})
+		s.send(now, d.addr, &wire.Indoors{Visit: &wire.Visit{Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer, Squeeze: s.crowding.felt}})
 	}
 	return v.due(now)
 }
@@ -217,10 +220,11 @@ func (v *visits) onDoors(now unit.Instant, from netip.AddrPort, m *wire.Doors) b
 	}
 	v.ranked[i].pass, v.reach, v.misses, v.called = m.Pass, i+1, 0, false
 	v.answeredAt, v.took, v.company = now, now.Sub(v.sentAt), m.Company
+	v.s.crowding.felt = wire.NoSqueeze
 	switch {
-	case !m.Company:
+	case !m.Company && (m.Screens <= 1 || v.s.places > 0): // whoever comes can call this screen back
 		v.pause = max(unit.Jitter(v.s.rand, tuning.LoneVisitEvery), v.crowdPause())
-	case v.s.seeking():
+	case v.s.seeking() && m.Company && !m.Apart:
 		v.pause = tuning.ListEvery
 	default:
 		v.pause = v.backoff.Next(v.s.rand, v.crowdPause(), max(tuning.LastCompanyVisit, v.crowdPause()))

@@ -35,7 +35,9 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 	r := building.Reception{
 		Wanted: !u.node.Quitting && !in.declines(), Parent: u.parent.last.ID, Indoors: wire.IsIndoors(u.parent.last.Addr),
 		Flowing: u.monitor.flowing(now), Silent: l != nil && u.monitor.trouble == silent, Relays: u.down.Children.Len() > 0,
-		Healthy: l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter,
+		Healthy:  l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter,
+		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,
+		SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
 	}
 	if l != nil {
 		r.Introducer = u.node.Conns.Contact(u.assistant.link.conn(), l.Conn, u.standby.link.conn()).Via
@@ -74,7 +76,7 @@ func (in *indoors) keepOffLine(now unit.Instant) {
 	u, f := in.u, &in.u.finder
 	f.clearQueue()
 	for _, a := range slices.Backward(f.attempts) {
-		if !a.link.Indoors() && (a.requests == 0 || in.Shared) {
+		if !a.link.Indoors() && (a.requests == 0 || in.Shared || in.Barred) {
 			f.abandon(now, a.link)
 		}
 	}
@@ -84,7 +86,12 @@ func (in *indoors) keepOffLine(now unit.Instant) {
 	if in.Shared && u.parent.link != nil && !in.fed && u.monitor.trouble != healthy {
 		u.node.Conns.Close(now, u.parent.link.Conn)
 	}
-	if u.player.Waiting == playout.Joining && in.Feeder.IsZero() && in.offersSmall() {
+	if in.Barred && u.parent.link != nil {
+		u.leave(now)
+		f.restart(now, wire.Join)
+		u.shortfall = shortfall{}
+	}
+	if u.player.Waiting == playout.Joining && in.Feeder.IsZero() && (in.Barred || in.offersSmall()) {
 		u.player.Waiting = playout.Queued
 	}
 }
@@ -115,13 +122,21 @@ func (in *indoors) dialFeeder(now unit.Instant) {
 	in.dialAt, f.pauseUntil = now.Add(tuning.RedialAfter), 0
 }
 
+// waitCause returns why a viewer that is kept off the line has no picture.
+func (in *indoors) waitCause() WaitCause {
+	if in.Barred || in.SlowLine {
+		return ForDownload
+	}
+	return ForRoom
+}
+
 // bars reports whether a search must not look outside.
 func (in *indoors) bars(s *search) bool {
 	switch {
 	case !in.StayIn:
 		return false
 	case s == &in.u.standby.search:
-		return in.fed && !in.Heir
+		return in.fed && !in.Heir || in.Barred
 	case s == &in.u.assistant.search:
 		return in.u.down.Children.Len() == 0
 	}

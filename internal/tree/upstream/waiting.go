@@ -44,6 +44,8 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
 	case u.rest.forgone:
 		return ""
+	case u.indoors.StayIn && u.parent.link == nil && (u.player.State() == playout.Queued || u.player.State() == playout.Behind && u.indoors.Barred):
+		return u.indoors.waitCause()
 	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
 		return ForDownload
 	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
@@ -69,7 +71,7 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	if u.Notes == nil {
 		return unit.Never
 	}
-	return u.Notes.Advance(now, u.parent.link == nil && !u.standing.listed(now) && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.player.State() == playout.Behind))
+	return u.Notes.Advance(now, u.parent.link == nil && !u.standing.listed(now) && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.indoors.StayIn && u.player.State() == playout.Queued || u.player.State() == playout.Behind))
 }
 
 // Backdate says how long the user had waited before the node started.
