@@ -51,8 +51,18 @@ Sound that takes over three quarters of the rate is left out. Each chunk says ho
 
 **A slow ffmpeg.** A chunk waits 2 s for it. After one failure no further chunk waits: they are thinned at once, and every 10 s ffmpeg is tried beside that. It is used again when such a try takes under 1 s.
 
+## At the origin
+
+| Question | Choice | The other options |
+| --- | --- | --- |
+| The stream is hardly larger than 300 kbps. | The small picture gets at most half the stream's rate, and none under 64 kbps. | Refusing to start would break commands that work today. Turning it off would leave a queue dark just when the operator has lowered the rate to let it in. |
+| The origin has one or two slots. | Those come first, and the small picture is sent only if one child fits beside them. | Converting one would halve the top of the whole tree for six small viewers. |
+| The chunks hold no video. | Bulletins stop offering the small picture, unless the source posts small chunks. Each is found again by the hash of its full chunk. | Offering an empty picture would count its viewers as served, and keep upload for nothing. Pairing by number fails, since a backup numbers its buffered chunks only when it takes over. |
+| A backup must encode its first chunk, which may have no keyframe. | It keeps the other origin's pictures since the last keyframe, and tries ffmpeg every 10 s, so it can warn beforehand. | Encoding all the time would cost ten times as much, for chunks that are thrown away. |
+| Nobody watches the small picture. | It is encoded all the same. | Encoding on demand would start the first viewer on a thinned keyframe of up to 4 s of the rate. That was not built. |
+
 ## What is left
 
 - A change of method changes the settings without raising the chunk's count of breaks. A gateway's second variant will need a count of its own.
-- Chunks that hold no video, as the lab's do, get no small chunk.
+- A takeover loses the small chunks that the dead origin had not yet sent, usually one. The backup has their full chunks, but cannot sign under the old run.
 - The cost grows with the time between keyframes. Above 30 s the chunks are thinned.

@@ -83,8 +83,9 @@ function describeTotals(origin) {
 function describeTree(status) {
   if (!status) return "Not known.";
   if (status.backup && !status.backup.acting) return "The other origin is the top of the tree.";
+  if (!status.children.length && status.origin?.small) return "Nobody has the full picture.";
   if (!status.children.length) return status.state === "ended" ? "Nobody is connected." : "Nobody is connected. Share the link.";
-  return `The origin feeds ${plural(status.children.length, "computer")}. A ring is a hop, a ray reaches as deep as its branch, ` +
+  return `The origin feeds ${plural(status.children.length, "computer")} with the full picture. A ring is a hop, a ray reaches as deep as its branch, ` +
     "and a number counts its viewers and keepers. The dots are the busiest relays.";
 }
 
