@@ -17,6 +17,7 @@ import (
 	"umbra/internal/tree/census"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
+	"umbra/internal/tree/reserve"
 	"umbra/internal/tuning"
 )
 
@@ -269,6 +270,9 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.down.Subtree.Promote(now, nil)
 		o.countPeople(now)
 		o.desk.Round(now)
+		if n.Small() {
+			n.Position.Scarce |= reserve.Pressed(&o.kept)
+		}
 		o.judgeHold(now)
 		o.desk.OfferOpenings(now)
 		o.signBulletin(now)

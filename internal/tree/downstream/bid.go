@@ -22,7 +22,7 @@ type bid struct {
 // judge returns the terms on which the asker gets a lease, and the child that holds its room, if one does.
 func (b *bid) judge() (ledger.Terms, *child) {
 	book := b.node.Account.Ledger
-	moving := int(book.Overdraft() / b.node.Account.Cost)
+	moving := b.node.Account.Overdraft()
 	switch {
 	case b.node.Quitting || b.Len() >= wire.MaxSeat:
 		return ledger.Refused, nil

@@ -21,6 +21,7 @@ type Account struct {
 	Shortages int
 
 	leases, counted int
+	fitted          int  // the leases that were booked when all last fitted the budget
 	gone            bool // as of the last Settle
 }
 
@@ -73,7 +74,7 @@ func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, hold
 	case Pressing:
 		holder.Press(now)
 	}
-	a.counted = a.Booked()
+	a.Ledger.recount()
 }
 
 // Beside returns what the ledger's other accounts draw, and how many leases they have. It may be called on a nil Account.
@@ -99,6 +100,16 @@ func (a *Account) Counted() int { return a.counted }
 func (a *Account) Booked() (count int) {
 	for _, l := range a.Ledger.leases {
 		if l.account == a && l.booked() {
+			count++
+		}
+	}
+	return count
+}
+
+// Overdraft returns how many of the account's leases are fed in full beside the booked ones.
+func (a *Account) Overdraft() (count int) {
+	for _, l := range a.Ledger.leases {
+		if l.account == a && l.fed() && !l.booked() {
 			count++
 		}
 	}

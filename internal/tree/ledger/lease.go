@@ -202,7 +202,7 @@ func (l *Lease) End() {
 			s.Keep()
 		}
 	}
-	a.counted = a.Booked()
+	a.Ledger.recount()
 }
 
 func (l *Lease) enter(now unit.Instant, s State) { l.state, l.due = s, now.Add(l.MoveTime) }

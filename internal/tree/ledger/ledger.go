@@ -4,7 +4,7 @@
 //
 //   - The booked leases fit the budget, or the leaves have the time in hand to bear the rest while one child moves.
 //   - A child is evicted only if the upload has gone, or if it has searched for another parent in vain while it was fed in full.
-//   - No evicted child outranked one that kept its room. A joiner outranks no viewer.
+//   - No evicted child outranked one of its account that kept its room. A joiner outranks no viewer.
 //
 // The overdraft feeds the children that are on their way out while their room is already another's.
 //
@@ -38,16 +38,6 @@ type Ledger struct {
 	leases   []*Lease
 }
 
-// Overdraft returns what is fed in full beside the booked leases.
-func (b *Ledger) Overdraft() (rate unit.Rate) {
-	for _, l := range b.leases {
-		if l.fed() && !l.booked() {
-			rate += l.Cost()
-		}
-	}
-	return rate
-}
-
 // Fits reports whether all the booked leases may stay.
 func (b *Ledger) Fits() bool { return b.sum().lasts(b.Budget, tuning.MoveTime) }
 
@@ -65,8 +55,20 @@ func (b *Ledger) Settle(now unit.Instant) {
 			l.Evict(now)
 		}
 	}
+	b.recount()
+}
+
+// recount brings each account's counts up to date.
+func (b *Ledger) recount() {
+	var sum load
 	for _, a := range b.accounts {
 		a.counted = a.Booked()
+		sum.count, sum.cost = sum.count+a.counted, sum.cost+a.Cost*unit.Rate(a.counted)
+	}
+	for _, a := range b.accounts {
+		if sum.within(b.Budget) || a.counted < a.fitted {
+			a.fitted = a.counted
+		}
 	}
 }
 
@@ -105,23 +107,49 @@ func (b *Ledger) reprieve(now unit.Instant) {
 		}
 		l.Keep()
 	}
-	l := b.highest(mayStay)
-	if l == nil || l.Left(now) > 0 {
-		return
-	}
-	if low := b.lowest((*Lease).Stays); low != nil && low.predecessor == nil && l.rank.Outweighs(low.rank) {
-		l.Keep()
+	for _, a := range b.accounts {
+		l := b.highest(func(l *Lease) bool { return l.account == a && mayStay(l) })
+		if l == nil || l.Left(now) > 0 {
+			continue
+		}
+		low := b.lowest(func(l *Lease) bool { return l.account == a && l.Stays() })
+		if low != nil && low.predecessor == nil && l.rank.Outweighs(low.rank) {
+			l.Keep()
+		}
 	}
 }
 
-// nextToGo returns the lease with the lowest rank. When the upload has gone, those on the overdraft count too, because they are fed from it.
-func (b *Ledger) nextToGo() *Lease {
-	viewer := b.lowest(func(l *Lease) bool { return l.rank.Claim != Joining && (l.booked() || l.account.gone && l.fed()) })
+// nextToGo returns the lease that gives way next. An account that has taken more than fitted gives way itself, so that no
+// viewer loses one picture for an orphan of the other. If the budget has fallen instead, the smallest subtree goes. Between equal ones,
+// cheap leases go if they can make up the shortfall with less than a dear one would free.
+func (b *Ledger) nextToGo() (next *Lease) {
+	short := b.sum().cost - b.Budget.Rate
+	for _, a := range b.accounts {
+		l := a.nextToGo()
+		switch {
+		case l == nil:
+		case a.Booked() > a.fitted:
+			return l
+		case next == nil || l.rank.Size < next.rank.Size:
+			next = l
+		case l.rank.Size == next.rank.Size && (l.Cost() < next.Cost()) == (short < max(l.Cost(), next.Cost())):
+			next = l
+		}
+	}
+	return next
+}
+
+// nextToGo returns the account's lease with the lowest rank, or nil. When the upload has gone, those on the overdraft count too, because they are fed from it.
+func (a *Account) nextToGo() *Lease {
+	b := a.Ledger
+	viewer := b.lowest(func(l *Lease) bool {
+		return l.account == a && l.rank.Claim != Joining && (l.booked() || a.gone && l.fed())
+	})
 	// A trial takes only its predecessor's room, so ending it would not save a leaf. It is also that leaf's best hope of a place.
 	if viewer != nil && viewer.rank.Size <= 1 {
 		return viewer
 	}
-	return cmp.Or(b.lowest(func(l *Lease) bool { return l.rank.Claim == Joining && l.booked() }), viewer)
+	return cmp.Or(b.lowest(func(l *Lease) bool { return l.account == a && l.rank.Claim == Joining && l.booked() }), viewer)
 }
 
 // noteGone marks the accounts whose nodes have fewer slots than when they took one of their children.

@@ -91,8 +91,8 @@ func TestAJoinerPlaysOnlyOnceItsPredecessorHasMoved(t *testing.T) {
 	holder.Invite(start)
 	b.Settle(start)
 	expect(t, b.leases, Invited, OnTrial)
-	if b.Overdraft() != a.Cost || joiner.WaitsInVain(start) || !joiner.WaitsInVain(start.Add(tuning.MoveTime)) {
-		t.Errorf("the overdraft is %v, or does not last for the time to move", b.Overdraft())
+	if a.Overdraft() != 1 || joiner.WaitsInVain(start) || !joiner.WaitsInVain(start.Add(tuning.MoveTime)) {
+		t.Errorf("the overdraft is %v, or does not last for the time to move", a.Overdraft())
 	}
 	holder.End()
 	expect(t, b.leases, Held)
@@ -142,6 +142,29 @@ func TestTwoNodesDrawOnOneBudgetAtTheirOwnCosts(t *testing.T) {
 	b.Settle(start)
 	b.Settle(start)
 	expect(t, b.leases, Held, Evicted, Held, Held, Held)
+}
+
+func TestNoViewerLosesOnePictureForAnOrphanOfTheOther(t *testing.T) {
+	b, full, small := uplink(2600 * unit.Kbps)
+	full.grant(start, viewer(2, time.Hour))
+	small.grant(start, viewer(1, 0))
+	small.grant(start, viewer(1, 0))
+	full.grant(start, viewer(9, 0))
+	b.Settle(start)
+	expect(t, b.leases, Pressed, Held, Held, Held)
+}
+
+func TestAFallenBudgetCostsTheLeavesThatMatchIt(t *testing.T) {
+	for rate, want := range map[unit.Rate][]State{4400 * unit.Kbps: {Held, Held, Held, Evicted}, 2600 * unit.Kbps: {Held, Evicted, Held, Held}} {
+		b, full, small := uplink(4600 * unit.Kbps)
+		for _, a := range []*Account{full, small} {
+			a.grant(start, viewer(1, time.Hour))
+			a.grant(start, viewer(1, time.Minute))
+		}
+		b.setRate(rate)
+		b.Settle(start)
+		expect(t, b.leases, want...)
+	}
 }
 
 func TestLeavesLendOnlyTheTimeThatTheyHave(t *testing.T) {
@@ -225,7 +248,7 @@ func checkEviction(t *rapid.T, b *Ledger, l *Lease, searched bool) {
 		t.Fatal("a child is evicted before it has searched, though the upload is whole")
 	}
 	for _, kept := range b.leases {
-		if kept.state == Held && !kept.Silent && kept.rank.Compare(l.rank) < 0 {
+		if kept.account == l.account && kept.state == Held && !kept.Silent && kept.rank.Compare(l.rank) < 0 {
 			t.Fatalf("%+v is evicted, and %+v stays", l.rank, kept.rank)
 		}
 	}

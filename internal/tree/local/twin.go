@@ -22,6 +22,7 @@ type allotment struct {
 	offered   bool      // the origin sends a small picture
 	share     float64   // of the whole slots
 	remainder unit.Rate // the least that is worth joining the small tree for; zero if none is
+	lot       float64   // by which the peer rounds, from 0 to 1
 	run       uint64
 	at        unit.Instant
 }
@@ -56,7 +57,10 @@ func (n *Node) Allot(m *wire.SignedBulletin) {
 	if m.Run == a.run && m.Time < a.at {
 		return
 	}
-	*a = allotment{offered: m.Small, share: m.Kept.Share(nat.ServedBy(new(n.Conns.NAT.Self()))), remainder: m.Kept.Remainder, run: m.Run, at: m.Time}
+	if a.lot == 0 && m.Small {
+		a.lot = n.Rand.Float64()
+	}
+	*a = allotment{lot: a.lot, offered: m.Small, share: m.Kept.Share(nat.ServedBy(new(n.Conns.NAT.Self()))), remainder: m.Kept.Remainder, run: m.Run, at: m.Time}
 }
 
 // OwesSmall reports whether the small picture's tree needs upload of this node's, which must be the full one.
@@ -78,7 +82,7 @@ func (n *Node) kept(whole int) int {
 	if n.allotment.offered && n.Uplink.Declared() && whole >= tuning.ProbedSlots {
 		exact = max(exact, 1) // joiners ask servers first, so those are always in the small tree
 	}
-	return int(exact + float64(uint16(n.ID.Rest))/(1<<16))
+	return int(exact + n.allotment.lot)
 }
 
 // allotted returns the slots of the node's own picture. The full one has the whole slots that are not kept, and the small one all the rest.

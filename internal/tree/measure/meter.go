@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -43,12 +44,12 @@ type Meter struct {
 
 	due      unit.Instant // of the next measurement
 	backoff  unit.Backoff
-	failedAt unit.Instant // when the upload last fell short of its figure
-	provedAt unit.Instant
-	best     unit.Rate // the highest figure so far
-	cappedAt unit.Rate // the most that was measured for, if the figure is near that, and otherwise zero
-	doubted  bool      // there is a reason to think that the present figure is too low
-	second   bool      // the next figure is a browser's second, which can only raise its first
+	failedAt unit.Instant                 // when the upload last fell short of its figure
+	provedAt [chunk.Pictures]unit.Instant // to the parent in each tree
+	best     unit.Rate                    // the highest figure so far
+	cappedAt unit.Rate                    // the most that was measured for, if the figure is near that, and otherwise zero
+	doubted  bool                         // there is a reason to think that the present figure is too low
+	second   bool                         // the next figure is a browser's second, which can only raise its first
 
 	headroom headroom
 
@@ -115,11 +116,12 @@ func (m *Meter) Closed(c *conn.Conn) {
 	}
 }
 
-// Prove shows the parent the upload that this node claims, with one short burst. stream is the rate of the parent's picture.
-func (m *Meter) Prove(now unit.Instant, parent *conn.Conn, stream unit.Rate) {
-	if upload := m.node.Uplink.Line(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
+// Prove shows the parent the upload that this node claims, with one short burst. asked is the node whose parent that is.
+func (m *Meter) Prove(now unit.Instant, parent *conn.Conn, asked *local.Node) {
+	upload, stream, provedAt := m.node.Uplink.Line(), asked.Rate, &m.provedAt[asked.Conns.Picture]
+	if !m.Running() && upload > 0 && now.Sub(*provedAt) >= tuning.ProveEvery {
 		m.prober = lane.NewProof(now, m.nextRound(), stream, min(upload, m.topFor(stream)), parent.Reorder())
-		m.partner, m.proving, m.provedAt = parent, true, now
+		m.partner, m.proving, *provedAt = parent, true, now
 	}
 }
 

@@ -125,3 +125,13 @@ func (t *Tree) largestClass() (largest wire.ReachClass) {
 	}
 	return largest
 }
+
+// Pressed returns the classes for which more is kept than for most viewers. Others should leave the small slots that these can reach.
+func Pressed(kept *wire.Kept) (classes wire.ReachClasses) {
+	for c := range wire.ReachClassCount {
+		if kept.Shares[c] > kept.Shares[wire.OverIPv4] && kept.Remainder != 0 {
+			classes |= c.Set()
+		}
+	}
+	return classes
+}

@@ -123,7 +123,7 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 		p.fallbacks.Remove(n.Conns.OriginID)
 	}
 	if m.Prove {
-		u.Meter.Prove(now, l.Conn, n.Rate)
+		u.Meter.Prove(now, l.Conn, n)
 	}
 	if u.onBulletin(m.Bulletin) || news {
 		u.down.PositionChanged(now)
