@@ -31,6 +31,7 @@ type home struct {
 	above, below *outbox
 
 	rate      unit.Rate
+	burst     time.Duration // of the line's time, which a policer lets through at once
 	busyUntil unit.Instant
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
@@ -84,8 +85,8 @@ func (h *home) run(seconds float64) {
 					p = train.Cut(i, 1)
 				}
 				if h.busyUntil.Sub(h.now) < queue && !(h.cutsFull && p.Picture == chunk.Full) {
-					h.busyUntil = max(h.busyUntil, h.now).Add(h.rate.Time(p.Size()))
-					h.inFlight = append(h.inFlight, arrival{h.busyUntil.Add(latency), p})
+					h.busyUntil = max(h.busyUntil, h.now.Add(-h.burst)).Add(h.rate.Time(p.Size()))
+					h.inFlight = append(h.inFlight, arrival{max(h.busyUntil, h.now).Add(latency), p})
 				}
 			}
 		}
@@ -242,4 +243,22 @@ func TestAQueuedViewerFindsItsLineSlowWithoutAFullSlot(t *testing.T) {
 	if h.fullSlot != 0 {
 		t.Errorf("it held a full slot for %v", h.fullSlot)
 	}
+}
+
+// A policer passes each slice of the small picture at once, so only a try shows whether the line is still slow.
+func TestAPolicedLineIsTriedNowAndThenAndComesBack(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	h.rate, h.burst = unit.Mbps, 120*time.Millisecond
+	h.run(10)
+	h.fullSlot = 0
+	h.run(50)
+	h.expect(chunk.Small, SlowLine)
+	if h.fullSlot > 8*time.Second {
+		t.Errorf("it held a full slot for %v of 50 s", h.fullSlot)
+	}
+	h.rate = fastLine
+	h.run(25)
+	h.expect(chunk.Full, "")
+	h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
 }

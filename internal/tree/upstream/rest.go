@@ -60,7 +60,7 @@ func (r *rest) round(now unit.Instant) {
 		if u.player.Admitted() && r.taken == 0 {
 			r.returnsTo = wire.Rescue
 		}
-		if u.shortfall.carried >= recoveredAfter {
+		if u.shortfall.carried >= recoveredAfter || r.hasSmall && u.player.Admitted() && r.taken == 0 {
 			r.saggedAt = now
 		}
 		r.until = now.Add(unit.Jitter(u.node.Rand, r.length(now)))
@@ -124,6 +124,9 @@ func (r *rest) length(now unit.Instant) time.Duration {
 	length := restLengths[min(r.taken, len(restLengths)-1)]
 	if r.saggedAt == 0 {
 		return length
+	}
+	if r.hasSmall { // each try delays the small picture
+		return min(length, max(restLengths[1], now.Sub(r.saggedAt)/sagPart))
 	}
 	return min(length, max(restLengths[0], now.Sub(r.saggedAt)/sagPart))
 }

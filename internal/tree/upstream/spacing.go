@@ -10,8 +10,8 @@ import (
 const (
 	// spacingSample is how many datagrams give a verdict. The small picture usually has that many in two seconds.
 	spacingSample = 48
-	// The line is wide if closeInSample of them came closely after another. Even jitter of 100 ms leaves a quarter of them so.
-	closeInSample = 3
+	// The line is wide if closeInSample of them came closely after another. Even jitter of 100 ms leaves a third of them so.
+	closeInSample = 8
 )
 
 // Width is what is known of whether a viewer's downlink carries the full picture.
