@@ -16,6 +16,8 @@ const (
 	FirstSearchPause   = time.Second
 	LastStandbyPause   = 16 * time.Second
 	LastAssistantPause = 8 * time.Second
+	// In a shortage, the leaves of a tree of over StandbyCrowd peers look for a standby only every LastStandbyPause.
+	StandbyCrowd = 100
 	// A queued joiner looks for another assistant after MissesPerAssistant failed measurements.
 	MissesPerAssistant = 3
 	// The wait after a failed measurement stops growing at MostBusyPauses times BusyPause.

@@ -131,7 +131,7 @@ func (d *Desk) Round(now unit.Instant) {
 // Answer answers an Ask in full if the upload allows, and otherwise with a referral, or not at all.
 // Viewers in need have a budget of their own, so that no rush of joiners crowds them out.
 func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
-	if m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose >= wire.ToBeCounted {
+	if m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil && !d.Node.Small() || m.Purpose >= wire.ToBeCounted {
 		return
 	}
 	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
@@ -240,17 +240,19 @@ func (q *question) answer(w *wire.Welcome, repeats bool) {
 	default:
 		q.asked[q.class]++
 		q.answerJoiner(w)
-		q.restock()
+		q.restock(w)
 	}
 }
 
 // restock fetches a batch from elsewhere for each joiner that a busy desk answers. Otherwise the entry peers in the link would
 // put the whole crowd into their own subtrees, and a browser needs a new connection for each peer that it is referred to.
-func (q *question) restock() {
-	if q.Gate != nil || !q.Busy() || q.Node.Closed().Has(q.class) {
+func (q *question) restock(w *wire.Welcome) {
+	low := q.Node.Small() && len(w.Offers) < firstPictureOffers
+	if q.Gate != nil || !q.Busy() && !q.Node.Small() || q.Node.Closed().Has(q.class) {
 		return
 	}
-	if q.drawn[q.class]++; q.drawn[q.class] == wire.MaxOffers {
+	q.drawn[q.class]++
+	if low || q.drawn[q.class] == wire.MaxOffers {
 		q.drawn[q.class] = 0
 		q.Fetch(q.now, q.asker.Reach)
 	}
@@ -260,6 +262,9 @@ func (q *question) restock() {
 func (d *Desk) lacking() wire.ReachClasses {
 	if d.Node.Small() {
 		return d.Node.Closed()
+	}
+	if d.small() != wire.NoSmall {
+		return d.Node.Position.Short | d.Node.Bulletins.Newest.Tight
 	}
 	return d.Node.Position.Short
 }

@@ -28,9 +28,15 @@ func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
 	return offers
 }
 
+// firstPictureOffers leaves a joiner one more to try, if both that it dials at first are full.
+const firstPictureOffers = 3
+
 // forFirstPicture returns permits for a joiner that has no picture, and no time to ask again.
 func (q *question) forFirstPicture(closed wire.ReachClasses) (offers []wire.Offer) {
-	for range wire.MaxOffers - 1 {
+	if !nat.NeedsOpen(&q.asker) && q.Node.Position.Scarce.Has(wire.StrictIPv4) && q.Gate == nil {
+		closed |= wire.StrictIPv4.Set()
+	}
+	for range firstPictureOffers {
 		offers = q.take(offers, closed, true)
 	}
 	return offers
@@ -39,7 +45,7 @@ func (q *question) forFirstPicture(closed wire.ReachClasses) (offers []wire.Offe
 // forDesk returns batches of permits for another entry peer.
 func (q *question) forDesk() (batches []wire.Offer) {
 	for range wire.MaxOffers {
-		batches = q.Subtree.TakePermit(q.now, batches, permit.Want{Asker: &q.asker, Closed: q.Node.Position.Short, Batch: true})
+		batches = q.Subtree.TakePermit(q.now, batches, permit.Want{Asker: &q.asker, Closed: q.Node.Closed(), Batch: true, First: q.Node.Small()})
 	}
 	return batches
 }
@@ -83,6 +89,9 @@ func (q *question) forNeed(repeats bool) []wire.Offer {
 // so the node's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
 func (q *question) forMeasuring() []wire.Offer {
 	var offers []wire.Offer
+	if q.Subtree.TakesGuests { // the joiner has a way here already, and can stay to be introduced
+		offers = append(offers, q.Subtree.SelfOffer(q.now))
+	}
 	if leaf, ok := q.Subtree.RandomLeaf(); ok && nat.Compatible(&q.asker, &leaf.Contact) {
 		offers = append(offers, leaf)
 	}

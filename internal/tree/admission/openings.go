@@ -13,7 +13,7 @@ import (
 
 // waiting sums up the viewers that wait for this node's picture, as far as its twin in the small picture's tree knows of them.
 func (d *Desk) waiting(now unit.Instant) (none waitlist.Figures) {
-	if list := d.Subtree.Waitlist(); list != nil {
+	if list := d.Subtree.Waitlist(now); list != nil {
 		return list.Waiting(now)
 	}
 	return none
@@ -22,7 +22,7 @@ func (d *Desk) waiting(now unit.Instant) (none waitlist.Figures) {
 // OfferOpenings sends spare permits down the small picture's tree, and returns those that are for the node's own viewer.
 // The origin offers what it has beyond the reserve. A relay offers what its summary has had no room for, so it calls this after sending that.
 func (d *Desk) OfferOpenings(now unit.Instant) []wire.Offer {
-	list, pool := d.Subtree.Waitlist(), &d.Subtree.Pool
+	list, pool := d.Subtree.Waitlist(now), &d.Subtree.Pool
 	if list == nil || pool.Len() == 0 {
 		return nil
 	}

@@ -190,8 +190,8 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
-	clients := max(d.requests.clients(wire.Standby), d.requests.clients(wire.Guest))
-	d.Subtree.booked = clients >= n.Limits.MaxClients || d.Subtree.booked && clients > n.Limits.MaxClients/2
+	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Guest, d.Subtree.booked)
+	d.Subtree.TakesGuests = n.MostClients(wire.Guest) > n.Limits.MaxClients && !d.requests.booked(wire.Guest, false)
 	d.Late = d.source.Late(now)
 	d.tellUplink(now)
 	if !n.Position.IsRoot() {

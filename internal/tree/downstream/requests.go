@@ -95,7 +95,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	renewal := l.client == m.Intent
 	l.client, l.clientOf = 0, m.Parent.ID
-	if n.Quitting || !renewal && r.clients(m.Intent) >= n.Limits.MaxClients {
+	if n.Quitting || !renewal && r.clients(m.Intent) >= n.MostClients(m.Intent) {
 		return wire.Full
 	}
 	if m.Intent == wire.Standby {
@@ -111,6 +111,12 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	l.client = m.Intent
 	return wire.Granted
+}
+
+// booked reports whether the node has all the standbys or guests that it takes. Once it has been, that lasts until half have gone.
+func (r *requests) booked(kind wire.Intent, was bool) bool {
+	clients, most := r.clients(kind), r.node.MostClients(kind)
+	return clients >= most || was && clients > most/2
 }
 
 // clients returns the number of the node's standbys, or of its guests.

@@ -21,6 +21,8 @@ import (
 type Subtree struct {
 	// Pool holds the permits that have reached the node.
 	Pool permit.Pool
+	// TakesGuests says that the node is open, has a large upload, and can assist more peers.
+	TakesGuests bool
 
 	node     *local.Node
 	source   Source

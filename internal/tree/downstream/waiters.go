@@ -11,8 +11,8 @@ import (
 // This file is for a node in the small picture's tree, whose subtree holds viewers that wait for the full picture.
 
 // Waitlist returns the subtree that this node's free slots can be offered to, or nil.
-func (st *Subtree) Waitlist() *Subtree {
-	if st.node.Small() {
+func (st *Subtree) Waitlist(now unit.Instant) *Subtree {
+	if st.twin == nil || st.node.Small() || !st.source.Flowing(now) {
 		return nil
 	}
 	return st.twin

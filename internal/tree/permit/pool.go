@@ -215,7 +215,7 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 		if w.First {
 			left = int(b.Free) - int(b.given)
 		}
-		if left <= 0 || w.Batch && (b.passed > 0 || b.borrowed) || b.serves&w.Closed != 0 {
+		if left <= 0 || w.Batch && (b.passed > 0 && !w.First || b.borrowed) || b.serves&w.Closed != 0 {
 			continue
 		}
 		cost := bits.OnesCount8(uint8(b.serves&w.Spared)) << 16
@@ -245,6 +245,12 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	})
 	if best == nil {
 		return wire.Offer{}, false
+	}
+	if w.Batch && w.First { // both desks hand it out
+		o := best.aged(now)
+		o.Free = min(best.Free-best.given, handful)
+		best.given, best.arriveBy = best.given+1, now.Add(tuning.OfferLife)
+		return o, true
 	}
 	if w.Batch {
 		o := best.aged(now)

@@ -210,9 +210,8 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 		a.entry.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.entry.backoff.Next(n.Rand, tuning.FirstRetry, a.patientRetry(now, tuning.FirstRetry)))
 		a.send(now, question{to: a.nextEntry(), purpose: purpose})
 	}
-	// With a small picture, entry peers have all that a joiner needs, and a large crowd leaves it to them for longer.
-	if a.origin.due != 0 && now >= a.origin.due && purpose == wire.ToJoin && a.toldOfSmall && len(a.entries) > 0 && !a.spread {
-		at := now.Add(min(a.crowdDelay(), tuning.LastRetry))
+	if a.origin.due != 0 && now >= a.origin.due && !a.spread && a.leavesItToEntries() {
+		at := now.Add(min(a.crowdDelay()/time.Duration(max(1, a.u.down.Subtree.Totals().Size)), tuning.LastRetry))
 		a.origin, a.spread = turn{due: at, notBefore: at}, true
 	}
 	if a.origin.due != 0 && now >= a.origin.due {
@@ -227,6 +226,12 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 		a.origin.due, a.entry.due = 0, 0
 	}
 	return min(cmp.Or(a.origin.due, unit.Never), cmp.Or(a.entry.due, unit.Never))
+}
+
+// leavesItToEntries reports whether the node puts off its first question to the origin, the longer the larger the crowd is.
+// With a small picture the origin keeps no queue that matters, so entry peers have all that a viewer needs.
+func (a *asker) leavesItToEntries() bool {
+	return len(a.entries) > 0 && a.u.HearsOfSmall() && a.u.node.Position.Depth() != 1
 }
 
 // nextEntry returns the entry peer whose turn it is, and puts it last.
@@ -257,6 +262,7 @@ func (a *asker) bringing(now unit.Instant) int {
 
 // followTwin has a new node in the small picture's tree first ask a peer that the full one has a way to. Its other entry peers come last.
 func (a *asker) followTwin(full *asker) {
+	a.toldOfSmall = true
 	for _, entry := range full.entries {
 		if !slices.Contains(a.entries, entry) {
 			a.entries = append(a.entries, entry)

@@ -91,15 +91,27 @@ func (s *standby) keep(now unit.Instant) {
 			return
 		}
 	}
+	candidates, pause := maxStandbyCandidates, tuning.FirstSearchPause
+	if s.mostlyRefused() {
+		candidates, pause = 1, tuning.LastStandbyPause
+	}
 	s.begin(now, wire.Standby)
 	for _, o := range u.parent.fallbacks.Best() {
-		if int(o.Depth) <= deepest && o.Room > 0 && !o.Features.Has(wire.Booked) && o.ID != u.Parent() && o.ID != s.link.id() && len(s.queue) < maxStandbyCandidates {
+		if int(o.Depth) <= deepest && o.Room > 0 && !o.Features.Has(wire.Booked) && o.ID != u.Parent() && o.ID != s.link.id() && len(s.queue) < candidates {
 			s.consider(o)
 		}
 	}
 	if len(s.queue) > 0 {
-		s.backOff(now, tuning.FirstSearchPause, tuning.LastStandbyPause)
+		s.backOff(now, pause, tuning.LastStandbyPause)
 	}
+}
+
+// mostlyRefused reports whether the node is a leaf in a crowd that is short of room. Few relays there can promise a slot,
+// and the handshakes of a keen search would keep joiners and orphans from their introducers.
+func (s *standby) mostlyRefused() bool {
+	n := s.u.node
+	short := n.Small() || n.Position.Short.Has(nat.ClassOf(new(n.Conns.NAT.Self())))
+	return short && s.u.HearsOfSmall() && s.u.down.Children.Len() == 0 && n.Position.Audience > tuning.StandbyCrowd
 }
 
 // fedInVain asks the standby again to be only that, if it still sends the stream a round trip after it was told.
@@ -132,6 +144,11 @@ func (a *assistant) keep(now unit.Instant) {
 	refused := u.finder.intent == wire.Join && u.detached() && u.asker.answered && (u.asker.queued || now.Sub(u.finder.began) > tuning.QueuedAfter)
 	untested := refused && n.SafeSlots() > 0 && n.Conns.NAT.TestDue(now.Add(tuning.RenewEvery))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.SafeSlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
+	if u.twinsIntroducer() != nil && (a.link == nil || n.Small()) {
+		hidden = false
+	} else if a.introduces() && n.Twin != nil && !n.Conns.NAT.Open() && a.link.id() != n.Conns.OriginID {
+		hidden = hidden || n.SafeSlots()+n.Twin.SafeSlots() > 0 // it is about to have a place, or its twin has one
+	}
 	needsOrigin := untested && !unmeasured
 	if u.Meter.Hemmed(now) && u.Parent() != n.Conns.OriginID {
 		needsOrigin, unmeasured, hidden = true, false, false
@@ -169,6 +186,18 @@ func (a *assistant) keep(now unit.Instant) {
 		}
 	}
 	a.consider(append(near, theirs...)...)
+}
+
+// twinsIntroducer returns the link to the twin's assistant, if that introduces others to this process, and otherwise nil. It does so for both pictures.
+func (u *Upstream) twinsIntroducer() *link {
+	if u.node.Twin == nil || u.twin == nil || !u.twin.assistant.introduces() {
+		return nil
+	}
+	return u.twin.assistant.link
+}
+
+func (a *assistant) introduces() bool {
+	return a.link != nil && !a.onlyToTime && nat.CanIntroduce(&a.link.Peer.Contact)
 }
 
 // measured is the node as its Meter sees it.

@@ -34,7 +34,7 @@ func (s source) Deserted(now unit.Instant) {
 
 // Advertise lets a peer that has no place yet show its room, because it may be given one for that.
 func (s source) Advertise(now unit.Instant) (wire.Contact, bool) {
-	self := s.node.Conns.Contact(s.assistant.link.conn(), s.parent.link.conn(), s.standby.link.conn())
+	self := s.node.Conns.Contact(s.assistant.link.conn(), s.twinsIntroducer().conn(), s.parent.link.conn(), s.standby.link.conn())
 	return self, s.detached() || self.Reachable() && s.takesJoiners(now)
 }
 

@@ -56,6 +56,7 @@ type Upstream struct {
 	news       news
 	indoors    indoors
 	standing   standing
+	supply     supply
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -332,20 +333,11 @@ func (u *Upstream) AddEntries(addrs []netip.AddrPort) {
 	if u.Notes != nil {
 		u.Notes.AddEntries(addrs)
 	}
+	u.supply.addNamed(addrs)
 	for _, i := range u.node.Rand.Perm(len(addrs)) {
 		if !slices.Contains(u.asker.entries, addrs[i]) {
 			u.asker.entries = append(u.asker.entries, addrs[i])
 		}
-	}
-}
-
-// LookAround asks the origin for entry peers that the node can refer joiners to.
-func (u *Upstream) LookAround(now unit.Instant) { u.asker.askOrigin(now, wire.ToLookAround) }
-
-// Restock asks the next entry peer for permits that suit joiners with the given reach.
-func (u *Upstream) Restock(now unit.Instant, reach wire.Reach) {
-	if a := &u.asker; len(a.entries) > 0 {
-		a.send(now, question{to: a.nextEntry(), purpose: wire.ToRestock, reach: reach})
 	}
 }
 
