@@ -35,3 +35,6 @@ func (v *Viewer) HasSmall(has bool, small *Viewer) {
 	}
 	v.up.HasSmall(has, width)
 }
+
+// Began returns when the newest chunk that was played began, on the local clock.
+func (v *Viewer) Began() unit.Instant { return v.player.Began() }

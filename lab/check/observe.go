@@ -147,8 +147,8 @@ func (c *Checker) Observe(o Observation) {
 		t.gap(o)
 	case SawChunk:
 		measured := c.measured(o.At) && o.At <= c.end
-		t.chunk(o)
 		p.show(o)
+		t.chunk(o)
 		if measured {
 			p.played += int64(o.Size)
 		}

@@ -52,11 +52,22 @@ type screen struct {
 
 // show puts a played chunk on the screen. The full picture may bring a second that the small one has shown, because
 // it must be whole for those who read it alone. The small one has no such reason, since each of the lab's chunks is a keyframe.
+// A full chunk of an earlier epoch than the small one has reached was never shown.
 func (p *process) show(o Observation) {
-	if o.Picture == chunk.Small && p.lag(o.Index) != 0 {
+	if o.Picture == chunk.Small && p.numberOf(o.Index) > p.small.lastSeq {
 		p.small.violate(NotRising, o.At, "played the source's chunk %d as %d, which the full picture had shown", o.Index, o.Seq)
 	}
 	p.screen = screen{true, max(p.screen.seq, o.Seq)}
+}
+
+// numberOf returns the number as which one of the source's chunks was played, or zero.
+func (t *track) numberOf(index int) uint64 {
+	for _, n := range t.numbering {
+		if index >= n.index && index < n.index+n.count {
+			return n.seq + uint64(index-n.index)
+		}
+	}
+	return 0
 }
 
 // switches counts the changes of picture within a span, for a player that shows each second in the picture that brought it first.

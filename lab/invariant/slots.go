@@ -128,7 +128,7 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 // uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
 // Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
-	alone := w.twin == nil || len(w.twin.leases) == 0
+	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen
 	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots && (alone || l.upload > s.Upload) }) > 0
 }
 

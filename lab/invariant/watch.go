@@ -61,6 +61,7 @@ type Watch struct {
 	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
 	overSince   unit.Instant // zero while its children fit its upload
 	fittedAt    unit.Instant // when its children last fitted its slots
+	twinsThen   int          // the children that its twin had then
 	tookOrphan  bool         // since then, it has taken a viewer that had to move
 	shortages   int          // the children that it has sent away
 	quitting    bool
@@ -201,6 +202,9 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 	w.judgeLoad(now, s)
 	if len(s.Children) <= s.SafeSlots {
 		w.fittedAt, w.tookOrphan = now, false
+		if w.twin != nil {
+			w.twinsThen = len(w.twin.leases)
+		}
 	}
 }
 

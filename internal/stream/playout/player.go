@@ -99,6 +99,9 @@ func (p *Player) Lag(now unit.Instant) time.Duration {
 	return p.lag
 }
 
+// Began returns when the newest chunk began by its date, on the local clock.
+func (p *Player) Began() unit.Instant { return p.began.Add(p.doubt) }
+
 // Lateness returns the age of the newest slice that has no missing slice before it.
 func (p *Player) Lateness(now unit.Instant) time.Duration {
 	if p.Store.tip == nil {

@@ -115,3 +115,10 @@ func (v *Viewer) choose(now unit.Instant) {
 	c.forwent = c.forgoes || c.forwent && !v.screen.fullShows()
 	v.Full.Forgo(c.forgoes)
 }
+
+func (v *Viewer) began(picture chunk.Picture) unit.Instant {
+	if picture == chunk.Small {
+		return v.viewer.Began()
+	}
+	return v.Full.Began()
+}

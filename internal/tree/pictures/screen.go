@@ -2,6 +2,7 @@ package pictures
 
 import (
 	"cmp"
+	"time"
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
@@ -24,6 +25,8 @@ const maxSpare = 8
 type screen struct {
 	full, small playout.Sink
 	whole       playout.Sink // takes all of the small picture; usually nil
+	// began returns when the chunk began that a picture has just played, on the local clock.
+	began func(chunk.Picture) unit.Instant
 
 	shown      uint64 // the newest number, in either picture
 	admitted   bool   // the full picture has played
@@ -40,8 +43,8 @@ type screen struct {
 	standsIn    bool         // the small picture has been played since the full one last took over
 	fillUntil   unit.Instant // until when it may still bring the seconds before upAt
 
-	needed bool           // the full picture is not to be waited for
-	spare  []*chunk.Chunk // small chunks beyond lastFull, while it is
+	needed bool     // the full picture is not to be waited for
+	spare  []played // small chunks beyond lastFull, while it is
 }
 
 func newScreen(full playout.Sink, cfg ViewerConfig) screen {
@@ -53,14 +56,27 @@ func newScreen(full playout.Sink, cfg ViewerConfig) screen {
 // place is where a chunk lies in the source.
 type place struct {
 	chunk.Moment
-	run uint64
+	run   uint64
+	began unit.Instant // on the local clock
 }
 
-func placeOf(c *chunk.Chunk) place { return place{c.Moment(), c.Run} }
+// played is a chunk that a node has played.
+type played struct {
+	*chunk.Chunk
+	at place
+}
+
+func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
+	return played{c, place{c.Moment(), c.Run, s.began(picture)}}
+}
 
 // precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
-func (p place) precedes(c *chunk.Chunk) bool {
-	return c.Seq > p.Seq && (c.Run != p.run || !c.Moment().Repeats(p.Moment))
+func (p place) precedes(c played) bool {
+	const halfChunk = time.Second / 2
+	if c.Run != p.run {
+		return c.Seq > p.Seq && (p.began == 0 || c.at.began.Sub(p.began) > halfChunk)
+	}
+	return c.Seq > p.Seq && !c.Moment().Repeats(p.Moment)
 }
 
 // fullShows reports whether the full picture has the newest second.
@@ -119,24 +135,24 @@ func (s *screen) tellSmall(state playout.State) {
 	}
 }
 
-func (s *screen) noteFull(c *chunk.Chunk) {
+func (s *screen) noteFull(c played) {
 	s.admitted, s.shown = true, max(s.shown, c.Seq)
 	switch {
 	case s.fullShows() && chunk.Follows(s.lastFull.Seq, c.Seq):
-		s.lastFull = placeOf(c)
+		s.lastFull = c.at
 	case c.Flags&chunk.Keyframe != 0 && s.lastSmall.precedes(c):
 		first := !s.fullShows() && !s.smallPlayed
 		if s.fullShows() {
 			s.retireSmall()
 		}
-		s.upAt, s.lastFull = c.Seq, placeOf(c)
+		s.upAt, s.lastFull = c.Seq, c.at
 		if first || chunk.Follows(s.lastSmall.Seq, c.Seq) {
 			s.retireSmall()
 		}
 	}
 }
 
-func (s *screen) offerSmall(c *chunk.Chunk) {
+func (s *screen) offerSmall(c played) {
 	switch {
 	case !s.lastSmall.precedes(c):
 	case !s.fullShows():
@@ -158,11 +174,11 @@ func (s *screen) offerSmall(c *chunk.Chunk) {
 	}
 }
 
-func (s *screen) passSmall(c *chunk.Chunk) {
+func (s *screen) passSmall(c played) {
 	s.tellSmall(s.smallState)
 	s.reportSmallGap(c.Seq)
-	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = placeOf(c), max(s.shown, c.Seq), true, true
-	s.small.Play(c)
+	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = c.at, max(s.shown, c.Seq), true, true
+	s.small.Play(c.Chunk)
 }
 
 // fullEnv is the full node's tree.Env.
@@ -186,7 +202,7 @@ func (s fullSink) Play(c *chunk.Chunk) {
 		s.need(true)
 	}
 	s.full.Play(c)
-	s.noteFull(c)
+	s.noteFull(s.played(c, chunk.Full))
 }
 
 type smallSink struct{ *screen }
@@ -212,5 +228,5 @@ func (s smallSink) Play(c *chunk.Chunk) {
 	if s.whole != nil {
 		s.whole.Play(c)
 	}
-	s.offerSmall(c)
+	s.offerSmall(s.played(c, chunk.Small))
 }

@@ -42,6 +42,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"even afterwards", "f4 s:live s4 f5-5 f6 s5 s6", "f4 f5-5 f6 s:live s5 s:unused"},
 		{"the way down reports what neither had", "f4 f:behind need s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
 		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
+		{"nor does one on another clock", "f4 need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
 	} {
 		var got []string
 		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))
@@ -51,6 +52,8 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 			number, _, isGap := strings.Cut(event[1:], "-")
 			seq, _ := strconv.ParseUint(strings.TrimSuffix(number, "p"), 10, 64)
 			header := chunk.Header{Seq: seq, Time: unit.Instant(chunk.PlaceOf(seq)) * unit.Instant(time.Second)}
+			header.Run = uint64(chunk.EpochOf(seq) / 3)
+			s.began = func(chunk.Picture) unit.Instant { return header.Time }
 			if !strings.HasSuffix(number, "p") {
 				header.Flags = chunk.Keyframe
 			}

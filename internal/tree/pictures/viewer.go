@@ -41,6 +41,7 @@ type Viewer struct {
 func NewViewer(now unit.Instant, cfg ViewerConfig, env tree.Env) *Viewer {
 	v := &Viewer{cfg: cfg, screen: newScreen(env, cfg)}
 	v.Full = tree.NewViewer(now, cfg.ViewerConfig, fullEnv{env, fullSink{&v.screen}})
+	v.screen.began = v.began
 	v.nodes = nodes{Node: v.Full, network: env, config: cfg.Config}
 	return v
 }

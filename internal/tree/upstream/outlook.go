@@ -11,13 +11,36 @@ import (
 const (
 	// A viewer whose own parent or line has failed is at risk once it is cutOffLate late. Nearly all repairs are quicker.
 	cutOffLate = 2 * time.Second
-	// Any other is at risk once it is fedLate late. Its oldest missing second then has 3.5 s left, which is enough to join another tree.
+	// One that gets nothing from a sound parent is once it is fedLate late. Its oldest missing second then has 3.5 s left, which is enough to join another tree.
 	fedLate = 3500 * time.Millisecond
+	// One that is being fed is at risk if, at its present pace, it would be mostLate late within joinTakes.
+	mostLate  = 6 * time.Second
+	joinTakes = 3 * time.Second
+	// driftMemory is about the time over which that pace is averaged.
+	driftMemory = 1500 * time.Millisecond
 )
+
+// outlook follows whether the viewer is falling behind or catching up.
+type outlook struct {
+	usual time.Duration // its lateness, averaged
+	at    unit.Instant
+}
+
+// expected takes the present lateness, and returns what it will be after joinTakes.
+func (o *outlook) expected(now unit.Instant, late time.Duration, fed bool) time.Duration {
+	weight := min(1, now.Sub(o.at).Seconds()/driftMemory.Seconds())
+	if !fed {
+		weight = 1 // the next parent has a pace of its own
+	}
+	o.usual, o.at = o.usual+time.Duration(weight*float64(late-o.usual)), now
+	return late + (late-o.usual)*(joinTakes/driftMemory)
+}
 
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
 	late, f := u.player.Lateness(now), &u.finder
+	fed := now.Sub(u.monitor.progressAt) < tuning.StarvedAfter
+	expected := u.outlook.expected(now, late, fed)
 	switch {
 	case !u.player.Admitted() || u.player.Clock.Now(now) == 0:
 		return false
@@ -25,6 +48,8 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 		return true
 	case u.parent.link == nil || f.cutOff() || u.shortfall.suspect():
 		return late > cutOffLate
+	case fed:
+		return late > cutOffLate && expected > mostLate
 	case u.streamGoesOn(now):
 		return late > fedLate
 	}

@@ -49,6 +49,7 @@ type Upstream struct {
 	sharing    sharing
 	shortfall  shortfall
 	rest       rest
+	outlook    outlook
 	counter    counter
 	waiting    waiting
 	dualStack  dualStack
