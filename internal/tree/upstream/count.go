@@ -104,6 +104,9 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	} else if origin == 0 && c.waitingSince == 0 && c.self(now).Queued > 0 && now.Sub(u.asker.born) > tuning.QueuedAfter {
 		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
 	}
+	if c.waitingSince != 0 && !c.speaks(now) {
+		c.waitingSince = 0
+	}
 	if c.cutOff() {
 		c.report(now)
 		return
