@@ -236,3 +236,20 @@ func TestAnIPv6OnlyViewerIsIntroducedToARelayBehindAFirewall(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect("after 8 s", playout.SourceIdle, viewers)
 }
+
+func TestAQuestionAfterTheEndThatFallsIntoAnOutageIsRepeated(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	w.join(2, hasIPv4, leafUpload, false)
+	w.origin().Slicer.End(w.now)
+	queued := w.join(3, hasIPv4, leafUpload, false)
+	w.hosts[0].Node = nil
+	w.pass(13 * time.Second)
+	w.startOrigin(true)
+	w.pass(5 * time.Second)
+	for _, m := range queued {
+		if state := m.Status(w.now).State; state == playout.Ended {
+			t.Errorf("after the reopening, the viewer at %v says %v", m.addrs, state)
+		}
+	}
+}

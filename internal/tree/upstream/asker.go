@@ -217,7 +217,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	if a.origin.due != 0 && now >= a.origin.due {
 		a.askOrigin(now, purpose)
 		a.origin.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.origin.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
-		if a.queued && n.Bulletins.Newest.Ended && now.Sub(a.firstOpen) >= tuning.OrphanRetry { // the origin may well have been switched off
+		if a.queued && n.Bulletins.Newest.Ended && now.Sub(a.firstOpen) >= tuning.EndedRetry { // the origin may well have been switched off
 			a.origin.due = max(a.origin.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
 		}
 	}
