@@ -57,11 +57,11 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 	return runs
 }
 
-// date takes a chunk to last for a second at most, unless two long steps in a row show a slow camera.
+// date takes a chunk to last for longestCut at most, unless two long steps in a row show a slow camera.
 func (r *run) date() {
 	for i := range r.seconds {
 		s := &r.seconds[i]
-		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), min(r.step(i), max(time.Second, r.step(i-1), r.step(i+1)), media.MaxSpan.Duration())
+		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), min(r.step(i), max(longestCut, r.step(i-1), r.step(i+1)), media.MaxSpan.Duration())
 		if i > 0 {
 			s.before, r.seconds[i-1].next = &r.seconds[i-1], s
 		}

@@ -125,7 +125,7 @@ func (c calendar) hasNoHole(late *second) bool {
 	if late.run.fills != nil {
 		return late.run.fills.goesOn()
 	}
-	return !slices.ContainsFunc(c.near(late.at), func(s *second) bool { return s.at.Sub(late.at).Abs() < maxApart && !s.slot.goesOn() })
+	return !slices.ContainsFunc(c.near(late.at), func(s *second) bool { return s.at.Sub(late.at).Abs() < maxApart && s.slot.seen && !s.slot.goesOn() })
 }
 
 // goesOn reports whether some run has the pictures that come directly after the slot's.
