@@ -240,13 +240,13 @@ func TestAnIPv6OnlyViewerIsIntroducedToARelayBehindAFirewall(t *testing.T) {
 func TestAQuestionAfterTheEndThatFallsIntoAnOutageIsRepeated(t *testing.T) {
 	t.Parallel()
 	w := newInternet(t)
-	w.join(2, hasIPv4, leafUpload, false)
+	w.join(2, hasIPv4, leafUpload, true)
 	w.origin().Slicer.End(w.now)
-	queued := w.join(3, hasIPv4, leafUpload, false)
+	queued := w.join(12, hasIPv4, leafUpload, true)
 	w.hosts[0].Node = nil
-	w.pass(13 * time.Second)
+	w.pass(16 * time.Second)
 	w.startOrigin(true)
-	w.pass(5 * time.Second)
+	w.pass(4 * time.Second)
 	for _, m := range queued {
 		if state := m.Status(w.now).State; state == playout.Ended {
 			t.Errorf("after the reopening, the viewer at %v says %v", m.addrs, state)
