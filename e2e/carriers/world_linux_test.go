@@ -88,10 +88,15 @@ func newWorld(t *testing.T, uploadMbps float64, flags ...string) *world {
 
 // newWorldIn gives the origin an address in each of the families.
 func newWorldIn(t *testing.T, families netmodel.Family, uploadMbps float64, flags ...string) *world {
+	t.Parallel()
+	return newWorldAlone(t, families, uploadMbps, flags...)
+}
+
+// newWorldAlone is for a test that starts too many browsers to run beside the others.
+func newWorldAlone(t *testing.T, families netmodel.Family, uploadMbps float64, flags ...string) *world {
 	if !fabric.Isolated() {
 		lacking.Skip(t, "%v", fabric.Usable())
 	}
-	t.Parallel()
 	began := time.Now()
 	net, err := fabric.NewSwitch(fabric.Config{
 		Now: func() time.Duration { return time.Since(began) }, Shards: 1, KindOf: func(byte) fabric.Kind { return fabric.Opaque },
