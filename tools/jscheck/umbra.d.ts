@@ -14,7 +14,7 @@ interface Warning {
 interface Status {
   player?: { chunks: number; skips: number; chunk_interval_s: number };
   showing?: Showing;
-  indoors?: { screens: number; fed: boolean; feeds: number; unreached: boolean; no_relay: boolean };
+  indoors?: { screens: number; fed: boolean; feeds: number; unreached: boolean; crowded: boolean; no_relay: boolean };
   state: State;
   lag_s: number;
   wait_s: number;

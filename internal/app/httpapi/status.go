@@ -94,6 +94,7 @@ type Indoors struct {
 	Fed       bool `json:"fed"`
 	Feeds     int  `json:"feeds"`
 	Unreached bool `json:"unreached"`
+	Crowded   bool `json:"crowded"`
 	NoRelay   bool `json:"no_relay"`
 }
 
@@ -186,7 +187,7 @@ func StatusOf(p peer.Status) Status {
 		Parent:       nameOf(p.Parent),
 		AlsoFrom:     namesOf(p.AlsoFrom),
 		SmallParent:  nameOf(p.SmallParent),
-		Indoors:      Indoors{p.Indoors.Screens, p.Indoors.Fed, p.Indoors.Children, p.Indoors.Unreached, p.Indoors.NoRelay},
+		Indoors:      Indoors{p.Indoors.Screens, p.Indoors.Fed, p.Indoors.Children, p.Indoors.Unreached, p.Indoors.Crowded, p.Indoors.NoRelay},
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
 		Children:     make([]Child, len(p.Children)),

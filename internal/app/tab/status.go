@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/tree"
 	"umbra/internal/tree/pictures"
 )
 
@@ -43,8 +44,8 @@ func (n *node) postStatus(now unit.Instant) {
 		"memory":  object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
 		"notes":   string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
-	if in := s.Indoors; in.Neighbours || in.Unreached || in.NoRelay {
-		status["indoors"] = object{"screens": in.Screens, "fed": in.Fed, "feeds": in.Children, "unreached": in.Unreached, "no_relay": in.NoRelay}
+	if in := s.Indoors; in != (tree.IndoorsStatus{}) {
+		status["indoors"] = object{"screens": in.Screens, "fed": in.Fed, "feeds": in.Children, "unreached": in.Unreached, "crowded": in.Crowded, "no_relay": in.NoRelay}
 	}
 	if s.OriginNow != 0 {
 		status["origin_time_ms"] = milliseconds(s.OriginNow)

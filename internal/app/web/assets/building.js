@@ -9,10 +9,10 @@ const NO_RELAY = "No other screen on your local network has room to pass you the
 /** @param {Status} status for the picture on the screen */
 function notice({ indoors, state, showing }) {
   if (!indoors || state === "ended") return "";
-  // Strangers behind a carrier's address cannot reach each other either, and need not hear of it while all is well.
-  const wanting = ["queued", "behind"].includes(state) || showing?.picture === "small" && !showing.saves_data;
-  if (wanting && indoors.no_relay) return NO_RELAY;
-  if (wanting && indoors.unreached) return UNREACHED;
+  const waiting = state === "queued" || state === "behind";
+  if (indoors.no_relay && (waiting || showing?.picture === "small" && !showing.saves_data)) return NO_RELAY;
+  // Strangers behind a carrier's address cannot reach each other either, and need not hear of it while they have a picture.
+  if (indoors.crowded || indoors.unreached && waiting) return UNREACHED;
   return [
     indoors.screens > 1 && `${count(indoors.screens)} screens here share one copy of the stream.`,
     indoors.fed && "This one gets it from another screen on your local network.",
