@@ -119,6 +119,7 @@ func (lv live) reportRecovery(r *report.Report, viewers []viewer) {
 	for _, f := range lv.run.faults {
 		rec.LastFaultS = max(rec.LastFaultS, f.AtS)
 	}
+	waiting := 0
 	for _, v := range viewers {
 		if !v.wide && v.small != nil { // its line can carry only the small picture
 			v.process = v.inEitherPicture()
@@ -136,13 +137,15 @@ func (lv live) reportRecovery(r *report.Report, viewers []viewer) {
 		switch {
 		case v.firstPlay != forever:
 			rec.LastFirstPlayS = max(rec.LastFirstPlayS, v.firstPlay.Seconds())
-			if slow {
-				rec.LastSlowJoinS = max(rec.LastSlowJoinS, v.firstPlay.Seconds())
+			if slow && v.firstPlay.Seconds() > rec.LastSlowJoinS {
+				rec.LastSlowJoinS, rec.SlowestJoiner = v.firstPlay.Seconds(), int(v.id)
 			}
 		case slow && v.life.to == forever && !v.suspended.overlaps(span{lv.run.end - liveLimit, lv.run.end}):
 			rec.WaitingAtEnd++
+			waiting = int(v.id)
 		}
 	}
+	rec.SlowestJoiner = cmp.Or(waiting, rec.SlowestJoiner)
 }
 
 func (lv live) reportTraffic(r *report.Report, traffic []Traffic) {

@@ -199,6 +199,8 @@ type Recovery struct {
 	// LastSlowJoinS is when the last viewer that waited over 8 s first played.
 	// Unlike LastFirstPlayS it is blind to the replacements that churn keeps sending.
 	LastSlowJoinS float64 `json:"last_slow_join_s"`
+	// SlowestJoiner is a process that still waited at the end, or else the one of LastSlowJoinS.
+	SlowestJoiner int `json:"-"`
 }
 
 // Fault is a fault as it was played, or its undoing.

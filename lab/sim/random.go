@@ -46,6 +46,9 @@ func DemandRecovery(s *scenario.Scenario, r *report.Report) (demanded bool) {
 	}
 	rec := r.Recovery
 	if back := max(rec.LastFaultS+rec.BackWithinS, rec.LastSlowJoinS); back > calm+recoveryLimit || rec.WaitingAtEnd > 0 {
+		if back == rec.LastSlowJoinS || rec.WaitingAtEnd > 0 {
+			rec.Slowest = rec.SlowestJoiner
+		}
 		r.ViolationCount++
 		r.Violations = append(r.Violations, report.Violation{
 			Kind: NotBack, Process: rec.Slowest, AtS: calm + recoveryLimit,

@@ -35,7 +35,7 @@ type screen struct {
 	told       playout.State // as the small sink last heard
 
 	// A player can show the full chunks from upAt to lastFull. upAt is zero while the small picture has the newest second.
-	upAt     uint64
+	upAt     place
 	lastFull place
 	// The small sink has been told all that it needs up to lastSmall.
 	lastSmall   place
@@ -71,16 +71,16 @@ func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
 }
 
 // precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
-func (p place) precedes(c played) bool {
+func (p place) precedes(c place) bool {
 	const halfChunk = time.Second / 2
-	if c.Run != p.run {
-		return c.Seq > p.Seq && (p.began == 0 || c.at.began.Sub(p.began) > halfChunk)
+	if c.run != p.run {
+		return c.Seq > p.Seq && (p.began == 0 || c.began.Sub(p.began) > halfChunk)
 	}
-	return c.Seq > p.Seq && !c.Moment().Repeats(p.Moment)
+	return c.Seq > p.Seq && !c.Repeats(p.Moment)
 }
 
 // fullShows reports whether the full picture has the newest second.
-func (s *screen) fullShows() bool { return s.upAt != 0 }
+func (s *screen) fullShows() bool { return s.upAt.Seq != 0 }
 
 // smallShows reports whether the small one has it.
 func (s *screen) smallShows() bool { return s.smallPlayed && !s.fullShows() }
@@ -116,7 +116,7 @@ func (s *screen) advance(now unit.Instant) unit.Instant {
 // retireSmall ends the small picture's turn, and reports the seconds before upAt that it has not brought.
 func (s *screen) retireSmall() {
 	if s.standsIn {
-		s.reportSmallGap(s.upAt)
+		s.reportSmallGap(s.upAt.Seq)
 	}
 	s.standsIn, s.fillUntil, s.lastSmall = false, 0, s.lastFull
 	s.tellSmall(Unused)
@@ -140,12 +140,12 @@ func (s *screen) noteFull(c played) {
 	switch {
 	case s.fullShows() && chunk.Follows(s.lastFull.Seq, c.Seq):
 		s.lastFull = c.at
-	case c.Flags&chunk.Keyframe != 0 && s.lastSmall.precedes(c):
+	case c.Flags&chunk.Keyframe != 0 && s.lastSmall.precedes(c.at):
 		first := !s.fullShows() && !s.smallPlayed
 		if s.fullShows() {
 			s.retireSmall()
 		}
-		s.upAt, s.lastFull = c.Seq, c.at
+		s.upAt, s.lastFull = c.at, c.at
 		if first || chunk.Follows(s.lastSmall.Seq, c.Seq) {
 			s.retireSmall()
 		}
@@ -154,20 +154,20 @@ func (s *screen) noteFull(c played) {
 
 func (s *screen) offerSmall(c played) {
 	switch {
-	case !s.lastSmall.precedes(c):
+	case !s.lastSmall.precedes(c.at):
 	case !s.fullShows():
 		s.passSmall(c)
-	case c.Seq < s.upAt:
+	case c.at.precedes(s.upAt):
 		s.passSmall(c)
-		if chunk.Follows(c.Seq, s.upAt) {
+		if chunk.Follows(c.Seq, s.upAt.Seq) {
 			s.retireSmall()
 		}
-	case !s.lastFull.precedes(c):
+	case !s.lastFull.precedes(c.at):
 		s.retireSmall()
 		s.spare = nil
 	case s.needed:
 		s.retireSmall()
-		s.upAt = 0
+		s.upAt = place{}
 		s.passSmall(c)
 	default:
 		s.spare = bounded.Push(s.spare, c, maxSpare)

@@ -43,6 +43,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"the way down reports what neither had", "f4 f:behind need s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
 		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
 		{"nor does one on another clock", "f4 need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
+		{"nor the last chunks of the run before it", "f4 f2097160 s:live s5 s8", "f4 f2097160 s:live s5 s6-2097159 s:unused"},
 	} {
 		var got []string
 		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))

@@ -55,6 +55,7 @@ func (r *rest) round(now unit.Instant) {
 			u.finder.restart(now, r.returnsTo)
 		}
 	case r.resting():
+	case u.node.Small(): // there is no smaller picture to turn to, and the slot costs little
 	case u.parent.link != nil && r.due(now) || r.hasSmall && r.dueForSmall(now):
 		r.began, r.returnsTo = now, wire.Join
 		if u.player.Admitted() && r.taken == 0 {
@@ -66,6 +67,9 @@ func (r *rest) round(now unit.Instant) {
 		r.until = now.Add(unit.Jitter(u.node.Rand, r.length(now)))
 		r.taken++
 		u.shortfall.gaveUp()
+		if u.small() != nil {
+			u.small().shortfall.forgive()
+		}
 		r.withdraw(now)
 	case u.shortfall.carried >= recoveredAfter:
 		r.taken = 0

@@ -120,6 +120,9 @@ func (s *shortfall) suspect() bool { return s.choked > 2*tuning.DownlinkInterval
 // gaveUp notes that the viewer has left the tree. Its line is to blame until it has carried the stream again.
 func (s *shortfall) gaveUp() { *s = shortfall{tooSlow: true} }
 
+// forgive forgets what the small picture suffered while the full one filled the line.
+func (s *shortfall) forgive() { *s = shortfall{spacing: s.spacing} }
+
 func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 	if s.fellAt == 0 && !s.proven() && rate < s.ceiling/tuning.FarSlower {
 		s.fellAt = now
