@@ -84,7 +84,7 @@ const (
 
 // Screens that share a line and cannot reach each other.
 const (
-	// SqueezedAfter is how long a line must be full for a screen to tell its directory. It is longer than a keyframe's burst.
+	// SqueezedAfter is how long a line must be full for a screen to act, or to tell its directory. It is longer than a keyframe's burst.
 	SqueezedAfter = 600 * time.Millisecond
 	// LeastSqueezed is how many screens at one address must say so together before their line counts as crowded.
 	LeastSqueezed = 3
@@ -96,12 +96,10 @@ const (
 	CrowdedFor = 5 * time.Minute
 	// SettledAfter is how long a screen must have had its picture to keep it against those that come later.
 	SettledAfter = 10 * time.Second
-	// NewcomerBears is how long any other bears a full line before it goes without a picture. Those with the full picture have gone by then.
-	NewcomerBears = 600 * time.Millisecond
-	// SettledBears is the same for a settled one, which must be late as well.
+	// SettledBears is how long such a screen must be late on a full line before it goes without a picture.
 	SettledBears = 4 * time.Second
-	// TryLeastEvery is about the time between two tries for a picture on a crowded line, at first. It grows fourfold.
-	TryLeastEvery = time.Second
-	// FullTriesRarer is how much rarer the tries for the full picture are, where there is a small one.
+	// TrySmallEvery is about the time between two tries for the small picture on a crowded line, at first. It grows fourfold.
+	TrySmallEvery = time.Second
+	// FullTriesRarer is how much rarer the tries for the full picture are.
 	FullTriesRarer = 4
 )

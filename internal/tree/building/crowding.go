@@ -1,6 +1,8 @@
 package building
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -13,13 +15,13 @@ import (
 // first those with the full picture, then those that have just come, and last those that have long had the small one.
 // It does so only where the directory says that many at the address feel the same, so a stranger's slow line costs nobody else anything.
 type crowding struct {
-	screens      int          // at the address, by the directory's last answer
-	squeezed     int          // of those, the ones that have found their line full
-	sureUntil    unit.Instant // the directory has confirmed that the line is crowded
-	starvedUntil unit.Instant // and that it is so without any full pictures
-	felt         wire.Squeeze // since the last visit
-	lookedAt     unit.Instant
-	shares       [2]share // by picture
+	screens  int // at the address, by the directory's last answer
+	squeezed int // of those, the ones that have found their line full
+	// Until sureUntil, by picture, the line is known not to carry that picture for all who want it.
+	sureUntil [2]unit.Instant
+	felt      wire.Squeeze // since the last visit
+	lookedAt  unit.Instant
+	shares    [2]share // by picture
 }
 
 // share is one picture's use of a crowded line.
@@ -34,15 +36,7 @@ type share struct {
 
 func (s *Screen) alone() bool { return s.family.size == 1 && s.family.parent == nil }
 
-// least returns the picture that takes the least of the line.
-func (s *Screen) least() chunk.Picture {
-	if s.feeds[chunk.Full].HasSmall {
-		return chunk.Small
-	}
-	return chunk.Full
-}
-
-// hearOfCrowding takes the directory's word. A new screen on a crowded line puts off what would not fit.
+// hearOfCrowding takes the directory's word. A new screen on a line that has no room left puts off its first try.
 func (s *Screen) hearOfCrowding(now unit.Instant, m *wire.Doors) {
 	c := &s.crowding
 	c.screens = int(m.Screens)
@@ -50,19 +44,23 @@ func (s *Screen) hearOfCrowding(now unit.Instant, m *wire.Doors) {
 		return
 	}
 	c.squeezed = int(m.Squeezed)
-	if m.Squeeze == wire.AllSqueezed && c.sureUntil == 0 && s.seeking() && s.metAt == 0 {
-		s.bar(now, s.least(), c.squeezed)
+	if m.Squeeze == wire.AllSqueezed && c.sureUntil[chunk.Full] == 0 && s.seeking() && s.metAt == 0 {
+		s.bar(now, chunk.Small, c.squeezed)
 	}
-	c.sureUntil = now.Add(tuning.CrowdedFor)
+	c.confirm(now, chunk.Full)
 	if m.Squeeze == wire.AllSqueezed {
-		c.starvedUntil = c.sureUntil
+		c.confirm(now, chunk.Small)
 	}
+}
+
+func (c *crowding) confirm(now unit.Instant, picture chunk.Picture) {
+	c.sureUntil[picture] = now.Add(tuning.CrowdedFor)
 }
 
 // bar keeps the screen from taking a picture from outside. The more screens there are, the longer, so that few try at once.
 func (s *Screen) bar(now unit.Instant, picture chunk.Picture, screens int) {
-	pause := tuning.TryLeastEvery * time.Duration(min(screens, maxListings))
-	if picture != s.least() {
+	pause := tuning.TrySmallEvery * time.Duration(min(max(screens, tuning.LeastSqueezed), maxListings))
+	if picture == chunk.Full {
 		pause *= tuning.FullTriesRarer
 	}
 	sh := &s.crowding.shares[picture]
@@ -75,65 +73,60 @@ func (s *Screen) shareLine(now unit.Instant) {
 	c := &s.crowding
 	passed := min(now.Sub(c.lookedAt), tuning.SlowRound)
 	c.lookedAt = now
+	if !s.alone() || !s.feeds[chunk.Full].HasSmall || c.screens < tuning.LeastSqueezed {
+		clear(c.shares[:])
+		return
+	}
 	for picture := range chunk.Picture(len(c.shares)) {
 		f, sh := &s.feeds[picture], &c.shares[picture]
-		if !s.alone() { // one copy serves several here
-			*sh = share{}
-		}
 		sh.barred = now < sh.barredUntil
-		if f.Parent.IsZero() || f.Indoors || c.screens < tuning.LeastSqueezed {
+		if f.Parent.IsZero() || f.Indoors {
 			sh.since = 0
 			continue
 		}
-		if sh.since == 0 {
-			sh.since = now
-		}
+		sh.since = cmp.Or(sh.since, now)
 		s.press(now, picture, passed)
 	}
 	// On a crowded line, only a screen whose small picture has long come easily tries for the full one.
 	full, small := &c.shares[chunk.Full], &c.shares[chunk.Small]
 	easy := small.since != 0 && now.Sub(max(small.since, small.strainedAt)) > tuning.SettledAfter
-	if now < c.sureUntil && s.alone() && s.least() == chunk.Small && full.since == 0 && !full.barred && !easy {
+	if now < c.sureUntil[chunk.Full] && full.since == 0 && !full.barred && !easy {
 		s.bar(now, chunk.Full, c.squeezed)
 	}
 }
 
+// press adds up the time for which a picture has met a full line. A queue alone counts only where the line is known to be crowded,
+// because a screen that catches up on a narrow line of its own makes one too.
 func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Duration) {
 	c, f := &s.crowding, &s.feeds[picture]
-	sh, least := &c.shares[picture], picture == s.least()
+	sh, small, sure := &c.shares[picture], picture == chunk.Small, now < c.sureUntil[picture]
 	settled := now.Sub(sh.since) > tuning.SettledAfter
-	ownFault := picture == chunk.Small && c.shares[chunk.Full].since != 0
-	if !f.Strained || least && settled && !f.Late || ownFault {
+	ownFault := small && c.shares[chunk.Full].since != 0
+	if !f.Choked && !(sure && f.Strained) || small && settled && !f.Late || ownFault {
 		sh.pressure = max(0, sh.pressure-passed/2)
 		return
 	}
 	sh.pressure += passed
-	if sh.pressure >= tuning.SqueezedAfter {
-		sh.strainedAt = now
+	if sh.pressure < tuning.SqueezedAfter {
+		return
 	}
-	// A full picture that has never fitted shows only that the line is slow, and not that it is shared.
-	if sh.pressure >= tuning.SqueezedAfter && (least || f.Fitted || now < c.sureUntil) {
-		c.felt = wire.FullSqueezed
-		if least {
-			c.felt = wire.AllSqueezed
-		}
-	}
+	sh.strainedAt = now
 	limit := tuning.SqueezedAfter
-	if least {
-		limit = tuning.NewcomerBears
-	}
-	if least && settled {
+	if small && settled {
 		limit = tuning.SettledBears
 	}
-	// Each screen bears up to three times that, so that they do not all go at once.
-	limit += 2 * limit * time.Duration(s.lot) / 255
-	confirmed := now < c.starvedUntil || !least && now < c.sureUntil
+	switch {
+	case f.Choked && small:
+		c.felt = wire.AllSqueezed
+	case f.Choked && (f.Fitted || sure): // a full picture that has never fitted shows only that the line is slow
+		c.felt = wire.FullSqueezed
+	}
+	// Each screen bears up to three times the limit, so that they do not all go at once.
+	limit += 2 * limit * time.Duration(s.lot) / math.MaxUint8
 	unanswered := s.visits.misses > visitsBeforeGoing && c.felt != wire.NoSqueeze // the line may be too full for the directory's word
-	if sh.pressure > limit && (confirmed || unanswered) {
-		c.sureUntil = now.Add(tuning.CrowdedFor)
-		if least {
-			c.starvedUntil = c.sureUntil
-		}
+	if sh.pressure > limit && (sure || unanswered) {
+		c.confirm(now, chunk.Full)
+		c.confirm(now, picture)
 		s.bar(now, picture, c.screens)
 	}
 }

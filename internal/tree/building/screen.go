@@ -38,6 +38,9 @@ type Reception struct {
 	Silent   bool        // nothing comes from the parent
 	Relays   bool        // the screen has children outside
 	Strained bool        // the picture comes through a queue, or with heavy loss
+	Choked   bool        // it comes too slowly as well
+	Busy     bool        // the screen's own processor holds it up
+	Forged   int         // slices that have failed verification so far
 	Late     bool        // it trails the origin by more than it should
 	Fitted   bool        // it has come fast enough for a while
 	SlowLine bool        // the line has proved too slow for it
@@ -240,7 +243,9 @@ func (s *Screen) read(now unit.Instant, picture chunk.Picture) {
 	if f.from == nil {
 		return
 	}
+	forged := f.Forged
 	f.Reception = f.from.Reception(now)
+	s.watch.cheated = s.watch.cheated || f.Indoors && f.Forged > forged && s.family.parent != nil && f.Parent == s.family.parent.id
 	if f.Indoors || !f.Wanted {
 		f.outsideAt = 0
 	} else if f.Flowing && f.Healthy {

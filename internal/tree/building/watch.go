@@ -10,8 +10,11 @@ import (
 
 // watch holds a parent to what it says. Whatever a neighbour claims, it can cost a screen only time.
 type watch struct {
-	owedSince unit.Instant // the parent has had a picture since then that does not arrive; zero if not
-	lack      lack
+	// owed rises while the parent has a picture that does not arrive, and falls half as fast.
+	owed     time.Duration
+	lookedAt unit.Instant
+	cheated  bool // the parent has sent a forged slice
+	lack     lack
 	// The screen may ask outside for what it lacks from outingAt on, for tuning.OutingLasts.
 	outingAt unit.Instant
 	outing   bool
@@ -36,21 +39,21 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	for picture := range s.feeds {
 		f := &s.feeds[picture]
 		silent = silent || f.Silent && f.Parent == parent.id
-		owed = owed || f.Wanted && !f.Healthy && parent.said.Flowing[picture] && parent.said.Sound
+		owed = owed || f.Wanted && !f.Healthy && !f.Busy && parent.said.Flowing[picture] && parent.said.Sound
 		if f.Wanted && parent.said.Flowing[picture] {
 			break // the small picture does not matter beside the full one
 		}
 	}
+	passed := min(now.Sub(w.lookedAt), 2*lookEvery)
 	if !owed {
-		w.owedSince = 0
-	} else if w.owedSince == 0 {
-		w.owedSince = now
+		passed /= -2
 	}
+	w.owed, w.lookedAt = max(0, w.owed+passed), now
 	switch {
 	case silent && now.Sub(parent.heardAt) > s.node.Tuning.Silence:
 		parent.refusedAt = now
 		s.family.leave(now)
-	case owed && now.Sub(w.owedSince) > tuning.CheatedAfter:
+	case w.cheated || w.owed > tuning.CheatedAfter:
 		s.meetings.shun(parent.id, now.Add(tuning.AvoidFor))
 		s.family.leave(now)
 	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0:

@@ -35,9 +35,9 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 	r := building.Reception{
 		Wanted: !u.node.Quitting && !in.declines(), Parent: u.parent.last.ID, Indoors: wire.IsIndoors(u.parent.last.Addr),
 		Flowing: u.monitor.flowing(now), Silent: l != nil && u.monitor.trouble == silent, Relays: u.down.Children.Len() > 0,
-		Healthy:  l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter,
+		Healthy:  l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter && u.player.Lateness(now) < tuning.TooLateToRelay,
 		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,
-		SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
+		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
 	}
 	if l != nil {
 		r.Introducer = u.node.Conns.Contact(u.assistant.link.conn(), l.Conn, u.standby.link.conn()).Via
