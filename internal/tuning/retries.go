@@ -16,8 +16,10 @@ const (
 	FirstSearchPause   = time.Second
 	LastStandbyPause   = 16 * time.Second
 	LastAssistantPause = 8 * time.Second
-	// In a shortage, the leaves of a tree of over StandbyCrowd peers look for a standby only every LastStandbyPause.
+	// In a tree of over StandbyCrowd peers that is short of room, small subtrees seldom look for a standby.
 	StandbyCrowd = 100
+	// A leaf then tries once with each parent, and again every LeafStandbyPause. For a relay, that is divided by the square of its subtree's size.
+	LeafStandbyPause = 2 * time.Minute
 	// A queued joiner looks for another assistant after MissesPerAssistant failed measurements.
 	MissesPerAssistant = 3
 	// The wait after a failed measurement stops growing at MostBusyPauses times BusyPause.

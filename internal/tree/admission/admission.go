@@ -122,7 +122,7 @@ func (d *Desk) Round(now unit.Instant) {
 		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
 	}
 	if d.Gate != nil {
-		d.Gate.waiting, d.Gate.twoPictures = d.waiting(now), d.Node.Twin != nil
+		d.Gate.waiting, d.Gate.small, d.Gate.twoPictures = d.waiting(now), d.Node.Small(), d.Node.Twin != nil
 		d.Gate.round(now, since, d.Subtree, &d.Node.Position, &wanted)
 	}
 	d.Subtree.SetDesk(wanted, d.share().Bytes(time.Second)/(2*stampBytes))

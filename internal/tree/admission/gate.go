@@ -44,6 +44,7 @@ type Gate struct {
 	heard       heard
 	retryRate   int              // Asks a second from the queue
 	waiting     waitlist.Figures // on the small picture
+	small       bool             // this is that picture's gate
 	twoPictures bool
 }
 
@@ -129,6 +130,9 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
 	t, stock := tree.Totals(), tree.Pool.Stock()
 	t.Size = g.believed(t.Size, tree.Fed())
+	if g.small {
+		t.Widest = min(t.Widest, tuning.ProbedSlots) // a server's children are too many to keep joiners in the dark for
+	}
 	reserve, most := g.reserve(&t, tree.Fed()), -1
 	proved := g.reserve(&wire.Totals{Size: min(t.Size, uint32(tree.Fed())+g.heard.count()), Widest: t.Widest}, tree.Fed())
 	g.wanted, g.Tight, p.Short, p.Full, p.Scarce, p.Audience = 0, 0, 0, 0, 0, t.Size
@@ -229,7 +233,7 @@ func (g *Gate) recognise(now unit.Instant, from netip.AddrPort, m *wire.Ask, cla
 	if !ticketed && seen.joins == 1 && seen.repeats == 0 {
 		g.classes[class].queue.newcomers++
 	}
-	j.crowded = !uncrowded && (ticketed || seen.joins > tuning.ManyJoins)
+	j.crowded = !g.twoPictures && !uncrowded && (ticketed || seen.joins > tuning.ManyJoins)
 	return j
 }
 

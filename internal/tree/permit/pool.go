@@ -208,7 +208,7 @@ type Want struct {
 
 // choose returns the batch that suits a want best, of those that match, or nil.
 func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
-	bestCost := 0
+	bestCost, lots := 0, 0
 	for i := range p.batches {
 		b := &p.batches[i]
 		left := b.own()
@@ -222,20 +222,32 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 		if b.doubted {
 			cost += 1 << 20
 		}
-		switch {
-		case w.Lot != nil:
-			cost -= 16*min(left, 6) + w.Lot.IntN(48) - 6*int(b.Depth)
-			if b.Via == w.Via || !b.Features.Has(wire.Browser) {
-				cost -= 24
-			}
-		case w.Evenly:
+		if w.Evenly && w.Lot == nil {
 			cost -= left
 		}
-		if (best == nil || cost < bestCost) && match(b) {
-			best, bestCost = b, cost
+		switch {
+		case best != nil && (cost > bestCost || cost == bestCost && w.Lot == nil) || !match(b):
+		case best == nil || cost < bestCost:
+			best, bestCost, lots = b, cost, b.lots(left, w.Via)
+		default:
+			own := b.lots(left, w.Via)
+			lots += own
+			if w.Lot.IntN(lots) < own {
+				best = b
+			}
 		}
 	}
 	return best
+}
+
+// lots returns the batch's weight in a lot. A relay's last slot may well be gone before the viewer comes, and a browser
+// is slow to reach unless the viewer is connected to its introducer.
+func (b *batch) lots(left int, via netip.AddrPort) int {
+	lots := 2*min(left, handful) - 1
+	if b.Via == via || !b.Features.Has(wire.Browser) {
+		lots *= 2
+	}
+	return lots
 }
 
 // Take hands out one permit, or one batch.
@@ -248,8 +260,8 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	}
 	if w.Batch && w.First { // both desks hand it out
 		o := best.aged(now)
-		o.Free = min(best.Free-best.given, handful)
-		best.given, best.arriveBy = best.given+1, now.Add(tuning.OfferLife)
+		o.Free = min((best.Free-best.given+1)/2, handful)
+		best.given += o.Free
 		return o, true
 	}
 	if w.Batch {

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -93,7 +94,8 @@ func (s *standby) keep(now unit.Instant) {
 	}
 	candidates, pause := maxStandbyCandidates, tuning.FirstSearchPause
 	if s.mostlyRefused() {
-		candidates, pause = 1, tuning.LastStandbyPause
+		size := time.Duration(max(1, u.down.Subtree.Totals().Size))
+		candidates, pause = 1, tuning.LeafStandbyPause/size/size
 	}
 	s.begin(now, wire.Standby)
 	for _, o := range u.parent.fallbacks.Best() {
@@ -102,16 +104,16 @@ func (s *standby) keep(now unit.Instant) {
 		}
 	}
 	if len(s.queue) > 0 {
-		s.backOff(now, pause, tuning.LastStandbyPause)
+		s.backOff(now, pause, max(pause, tuning.LastStandbyPause))
 	}
 }
 
-// mostlyRefused reports whether the node is a leaf in a crowd that is short of room. Few relays there can promise a slot,
+// mostlyRefused reports whether the node carries few others, in a crowd that is short of room. Few relays there can promise a slot,
 // and the handshakes of a keen search would keep joiners and orphans from their introducers.
 func (s *standby) mostlyRefused() bool {
 	n := s.u.node
 	short := n.Small() || n.Position.Short.Has(nat.ClassOf(new(n.Conns.NAT.Self())))
-	return short && s.u.HearsOfSmall() && s.u.down.Children.Len() == 0 && n.Position.Audience > tuning.StandbyCrowd
+	return short && s.u.HearsOfSmall() && s.u.down.Subtree.Totals().Size < tuning.QuickRoundSize && n.Position.Audience > tuning.StandbyCrowd
 }
 
 // fedInVain asks the standby again to be only that, if it still sends the stream a round trip after it was told.
