@@ -320,7 +320,7 @@ func (o *Origin) Status(now unit.Instant) Status {
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	s.Origin.Played = o.played
 	if o.node.Twin != nil && o.smallCensus != nil {
-		s.Origin.addSmall(now, o.smallCensus)
+		s.Origin.addSmall(now, &o.census, o.smallCensus)
 	}
 	return s
 }

@@ -80,7 +80,7 @@ type OriginStatus struct {
 }
 
 // addSmall adds the people who count themselves in the small picture's tree. For the full picture's quality, they are all in its queue.
-func (s *OriginStatus) addSmall(now unit.Instant, small *census.Total) {
+func (s *OriginStatus) addSmall(now unit.Instant, full, small *census.Total) {
 	s.Quality.AddQueue(small.Quality(now))
 	people := small.People(now)
 	if s.People == nil || people == nil {
@@ -92,6 +92,7 @@ func (s *OriginStatus) addSmall(now unit.Instant, small *census.Total) {
 	s.SmallByNeed = min(caveats.AllSlow, s.Small)
 	s.Caveats.TooSlow += min(caveats.TooSlow, caveats.AllSlow-s.SmallByNeed)
 	s.Caveats.OutOfReach += caveats.OutOfReach
+	s.Caveats.Unheard = census.Unheard(now, s.People.Watching+s.Small+s.People.Behind+s.People.Queued, full, small)
 }
 
 // status fills in what is common to all nodes.

@@ -22,16 +22,29 @@ type Caveats struct {
 
 // Caveats returns those of the figures that People has returned.
 func (t *Total) Caveats(now unit.Instant, shown wire.People) (c Caveats) {
-	most := slices.Max(t.ledger.people[:])
 	for second := secondOf(now.Add(-tuning.CountLife)); second <= secondOf(now); second++ {
 		tally := t.tallyOf(second)
-		most = max(most, everybody(tally.People))
 		c.TooSlow, c.OutOfReach = max(c.TooSlow, tally.TooSlow), max(c.OutOfReach, tally.OutOfReach)
 	}
 	c.AllSlow, c.TooSlow = c.TooSlow, min(c.TooSlow, shown.Queued)
 	c.OutOfReach = min(c.OutOfReach, shown.Queued-c.TooSlow)
-	c.Unheard = most - min(most, everybody(shown))
+	c.Unheard = Unheard(now, everybody(shown), t)
 	return c
+}
+
+// Unheard returns Caveats.Unheard for the people of several trees together, so that one who changes trees is not missed.
+func Unheard(now unit.Instant, shown uint32, trees ...*Total) uint32 {
+	var closed [RecentSeconds]uint32
+	var open [wire.MaxTallies]uint32
+	for _, t := range trees {
+		for i, people := range t.ledger.people {
+			closed[i] += people
+		}
+		for second := secondOf(now.Add(-tuning.CountLife)); second <= secondOf(now); second++ {
+			open[second%wire.MaxTallies] += everybody(t.tallyOf(second).People)
+		}
+	}
+	return max(slices.Max(closed[:]), slices.Max(open[:]), shown) - shown
 }
 
 func everybody(p wire.People) uint32 { return admitted(p) + p.Queued }
