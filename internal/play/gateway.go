@@ -35,6 +35,7 @@ const (
 // The hub's own playlist cannot do that, because it closes up the gaps that this viewer has had.
 type Gateway struct {
 	hub     *Hub
+	name    string // of the playlist, without its ending, and of the segments' folder
 	current atomic.Pointer[gatewayView]
 	mux     http.ServeMux
 	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
@@ -58,13 +59,15 @@ type gatewayView struct {
 }
 
 // NewGateway returns a gateway to the hub's stream. It serves nothing until Run is called.
-func NewGateway(hub *Hub) *Gateway {
-	g := &Gateway{hub: hub}
+func NewGateway(hub *Hub) *Gateway { return newGateway(hub, fullVariant) }
+
+func newGateway(hub *Hub, name string) *Gateway {
+	g := &Gateway{hub: hub, name: name}
 	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
-	g.mux.HandleFunc("GET /live.m3u8", g.servePlaylist)
+	g.mux.HandleFunc("GET /"+name+".m3u8", g.servePlaylist)
 	// A page names a segment's place in its decoder by a folder, because many caches ignore a query.
 	for _, place := range []string{"", "first", "next"} {
-		g.mux.HandleFunc("GET "+path.Join("/live", place, "{file}"), func(w http.ResponseWriter, r *http.Request) { g.serveFile(w, r, place) })
+		g.mux.HandleFunc("GET "+path.Join("/", name, place, "{file}"), func(w http.ResponseWriter, r *http.Request) { g.serveFile(w, r, place) })
 	}
 	g.mux.HandleFunc("OPTIONS /", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Headers", "*")
@@ -72,7 +75,7 @@ func NewGateway(hub *Hub) *Gateway {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	g.mux.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "This is an umbra gateway. The stream is at /live.m3u8.", http.StatusNotFound)
+		http.Error(w, "This is an umbra gateway. The stream is at /live.m3u8, and with a choice of pictures at "+masterName+".", http.StatusNotFound)
 	})
 	return g
 }
@@ -108,11 +111,15 @@ func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
 	v.files = append(slices.Clone(v.files[max(0, len(v.files)+1-gatewayFiles):]), f)
 }
 
-// ServeHTTP answers any web page, since the stream is public and nothing here can be changed.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	g.mux.ServeHTTP(forAnyPage(w), r)
+}
+
+// forAnyPage lets any web page read the answer, since the stream is public and nothing here can be changed.
+func forAnyPage(w http.ResponseWriter) http.ResponseWriter {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Access-Control-Expose-Headers", "*")
-	g.mux.ServeHTTP(errorsUncached{w}, r)
+	return errorsUncached{w}
 }
 
 // errorsUncached keeps a cache from holding on to a refusal, which the next second or the other gateway may not give.
@@ -203,7 +210,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	listed := all.window()
 	list := listed.playlist(false, func(i int) (uri, initURI string) {
 		f := files[len(files)-len(listed)+i]
-		return "live/" + f.listedName(), "live/" + f.initName
+		return g.name + "/" + f.listedName(), g.name + "/" + f.initName
 	})
 	// VLC would wait out a leap of the timeline that is not marked. The item keeps its count of breaks.
 	if len(listed) == len(files) && files[0].leaps && list.breaks > 0 {

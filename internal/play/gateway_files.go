@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
@@ -26,7 +27,8 @@ var withoutFirstMark = strings.NewReplacer(firstMark, "")
 // gatewayFile is a gateway's segment. It is immutable.
 type gatewayFile struct {
 	liveFile
-	seq     uint64 // the chunk's
+	seq     uint64    // the chunk's
+	rate    unit.Rate // the stream's, as the origin signed it
 	isBreak bool
 	// leaps says that it is listed after a discontinuity, which the chunk itself lacks after a takeover or a gap.
 	leaps bool
@@ -120,7 +122,7 @@ func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Setting
 	seg := media.Standalone(content, settings, false)
 	f = &gatewayFile{
 		liveFile: liveFile{keyframe: seg.Keyframe(), time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration()},
-		seq:      c.Seq, isBreak: content.Break, segment: seg,
+		seq:      c.Seq, rate: c.Proof.Rate(), isBreak: content.Break, segment: seg,
 		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
 	}
 	if f.initData, err = seg.Settings.Init(); err != nil {

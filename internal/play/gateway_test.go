@@ -15,14 +15,14 @@ import (
 	"umbra/internal/stream/playout"
 )
 
-func askGateway(g *Gateway, method, path string) *httptest.ResponseRecorder {
+func askGateway(g http.Handler, method, path string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	g.ServeHTTP(w, httptest.NewRequest(method, path, nil))
 	return w
 }
 
 // listedBy returns all that a playlist says of each segment, by its sequence number.
-func listedBy(g *Gateway) map[int]listedSegment {
+func listedBy(g http.Handler) map[int]listedSegment {
 	w := askGateway(g, "GET", "/live.m3u8")
 	if w.Code != http.StatusOK {
 		return nil

@@ -56,7 +56,7 @@ func parsePlaylistRequest(query url.Values) (playlistRequest, error) {
 // N exists, which saves a polling player half a second on average.
 func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	req, err := parsePlaylistRequest(r.URL.Query())
-	cache := &h.cache
+	cache := h.hlsCacheFor(r)
 	if req.forPage {
 		cache = &h.pageCache
 	}
@@ -125,7 +125,7 @@ func (h *Hub) holdPlayer(w http.ResponseWriter, r *http.Request, v view) {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), keepWaiting)
 		var err error
-		for ; err == nil && waiting(); v = h.cache.view() {
+		for ; err == nil && waiting(); v = h.hlsCacheFor(r).view() {
 			err = h.wait(ctx, v.at)
 		}
 		if cancel(); err == errClosed {

@@ -54,6 +54,8 @@ type Hub struct {
 	streams chan struct{} // one token for each response that maxStreams counts
 	// Each kind of client can have a different amount in hand, and so gets different chunks: HLS players, those of /live.ts, and the page.
 	cache, tsCache, pageCache segmentCache
+	// VLC needs changes of picture in a form of its own.
+	vlcCache, vlcTSCache segmentCache
 
 	mu      sync.Mutex
 	events  []event
@@ -116,8 +118,11 @@ type Status struct {
 // New returns a hub in the state "joining".
 func New() *Hub {
 	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: beginning, newest: beginning}
-	h.cache.hub, h.tsCache.hub, h.pageCache.hub = h, h, h
-	h.cache.mostInPlayer, h.tsCache.mostInPlayer = mostInHLSPlayer, mostInTSPlayer
+	h.cache = segmentCache{hub: h, mostInPlayer: mostInHLSPlayer}
+	h.tsCache = segmentCache{hub: h, mostInPlayer: mostInTSPlayer}
+	h.pageCache = segmentCache{hub: h}
+	h.vlcCache = segmentCache{hub: h, mostInPlayer: mostInHLSPlayer, splicer: mixer.Splicer{ForVLC: true}}
+	h.vlcTSCache = segmentCache{hub: h, mostInPlayer: mostInTSPlayer, splicer: mixer.Splicer{ForVLC: true}}
 	return h
 }
 
@@ -127,8 +132,15 @@ func (h *Hub) Register(mux *http.ServeMux) {
 	h.RegisterPlayed(mux)
 	mux.HandleFunc("GET /live.ts", h.counted(h.serveTS))
 	mux.HandleFunc("GET /live.m3u8", h.counted(h.servePlaylist))
-	mux.HandleFunc("GET /live/{file}", h.cache.serveFile)
+	mux.HandleFunc("GET /live/{file}", func(w http.ResponseWriter, r *http.Request) { h.hlsCacheFor(r).serveFile(w, r) })
 	mux.HandleFunc("GET /live/page/{file}", h.pageCache.serveFile)
+}
+
+func (h *Hub) hlsCacheFor(r *http.Request) *segmentCache {
+	if isVLC(r.UserAgent()) {
+		return &h.vlcCache
+	}
+	return &h.cache
 }
 
 // RegisterPlayed adds /played alone.
@@ -148,20 +160,26 @@ func (h *Hub) Chunk(c *chunk.Chunk) {
 }
 
 // Small returns what takes the small picture, while that stands in for the full one.
-func (h *Hub) Small() playout.Sink { return smallSink{h} }
+func (h *Hub) Small() playout.Sink { return sink{h, chunk.Small} }
 
-type smallSink struct{ hub *Hub }
+// Sink returns State, Gap and Chunk as a playout.Sink.
+func (h *Hub) Sink() playout.Sink { return sink{h, chunk.Full} }
 
-func (s smallSink) State(state playout.State) {
-	s.hub.add(event{kind: record.State, picture: chunk.Small, state: state})
+type sink struct {
+	hub     *Hub
+	picture chunk.Picture
 }
 
-func (s smallSink) Gap(from, to uint64) {
-	s.hub.add(event{kind: record.Gap, picture: chunk.Small, from: from, to: to})
+func (s sink) State(state playout.State) {
+	s.hub.add(event{kind: record.State, picture: s.picture, state: state})
 }
 
-func (s smallSink) Play(c *chunk.Chunk) {
-	s.hub.add(event{kind: record.Chunk, picture: chunk.Small, from: c.Seq, to: c.Seq, chunk: c})
+func (s sink) Gap(from, to uint64) {
+	s.hub.add(event{kind: record.Gap, picture: s.picture, from: from, to: to})
+}
+
+func (s sink) Play(c *chunk.Chunk) {
+	s.hub.add(event{kind: record.Chunk, picture: s.picture, from: c.Seq, to: c.Seq, chunk: c})
 }
 
 // Close ends every response once it has sent what was played.

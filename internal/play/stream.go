@@ -108,8 +108,12 @@ func (h *Hub) serveTS(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead || out.send(func() error { return nil }) != nil {
 		return
 	}
+	cache := &h.tsCache
+	if isVLC(r.UserAgent()) {
+		cache = &h.vlcTSCache
+	}
 	for last := (*segment)(nil); err == nil; {
-		view := h.tsCache.view()
+		view := cache.view()
 		if seg := view.after(last); seg != nil {
 			last, err = seg, out.send(func() error { return ts.Write(seg.Segment, nil) })
 		} else if view.ended() {

@@ -64,6 +64,9 @@ func ParseGateway(text string) (*url.URL, error) {
 	if !strings.HasSuffix(strings.ToLower(u.Path), ".m3u8") {
 		u = u.JoinPath("live.m3u8")
 	}
+	if path.Base(u.Path) == "live-both.m3u8" { // the page finds that by itself, and needs a list of segments to look at
+		u = u.JoinPath("../live.m3u8")
+	}
 	return u, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/wait"
 	"umbra/internal/net/ownaddr"
 	"umbra/internal/play"
+	"umbra/internal/stream/playout"
 )
 
 var gatewayPort = daemon.Port{Flag: "gateway", Host: "127.0.0.1"}
@@ -22,11 +23,21 @@ func (v *viewer) openGateway() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	gateway := play.NewGateway(v.hub)
-	v.Go(gateway.Run)
-	v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway); return nil })
-	v.Go(func(ctx context.Context) error { return httpapi.Serve(ctx, listener, gateway, v.Log) })
+	variants := play.NewVariants(v.hub, v.smallHub, func() bool { return v.Peer.Status().Showing.Offered })
+	for _, gateway := range variants.Gateways {
+		v.Go(gateway.Run)
+		v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway); return nil })
+	}
+	v.Go(func(ctx context.Context) error { return httpapi.Serve(ctx, listener, variants, v.Log) })
 	return "http://" + ownaddr.Shared(listener.Addr()).String() + "/live.m3u8", nil
+}
+
+// gatewaysSmallSink is nil unless this peer is a gateway, which needs both pictures all the time.
+func (v *viewer) gatewaysSmallSink() playout.Sink {
+	if v.cfg.Gateway == "" {
+		return nil
+	}
+	return v.smallHub.Sink()
 }
 
 // originSilence is how long the origin must have left questions unanswered to count as away.

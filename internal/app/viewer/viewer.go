@@ -56,6 +56,7 @@ type viewer struct {
 	cfg      Config
 	settings settings
 	hub      *play.Hub
+	smallHub *play.Hub // has all of the small picture, for a gateway
 	keeper   *archive.Peer
 	limiter  *limiter
 	sawEnd   bool // an earlier process saw the broadcast end
@@ -96,7 +97,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := d.ClaimForPeer(); err != nil {
 		return err
 	}
-	v := &viewer{Daemon: d, cfg: cfg, hub: play.New()}
+	v := &viewer{Daemon: d, cfg: cfg, hub: play.New(), smallHub: play.New()}
+	defer v.smallHub.Close()
 	defer v.hub.Close()
 	if err := v.loadSettings(); err != nil {
 		return err
@@ -120,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
-		Sink: out, SmallSink: smallOutput{out},
+		Sink: out, SmallSink: smallOutput{out}, WholeSmall: v.gatewaysSmallSink(),
 		Stream: func(channel io.ReadWriteCloser, from netip.AddrPort) {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},

@@ -41,7 +41,7 @@ func (f *Feed) Add(picture chunk.Picture, seq uint64, data []byte) (*Segment, er
 		if seg.Bytes, err = s.Init(); err != nil {
 			return nil, err
 		}
-		f.settings, seg.Type = s, fmt.Sprintf(`video/mp4; codecs="avc1.%x,mp4a.40.2"`, s.SPS[1:4])
+		f.settings, seg.Type = s, fmt.Sprintf("video/mp4; codecs=%q", s.Codecs())
 	}
 	video := spliced.Video
 	if f.count++; f.count == 1 {

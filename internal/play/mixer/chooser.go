@@ -18,8 +18,16 @@ type Pick struct {
 	Picture chunk.Picture
 }
 
-// Chooser picks each number at most once, and in rising order. It moves up only at a keyframe of the
-// full picture, since a decoder can start nowhere else, and when the small picture has shown all before that.
+// precedes reports whether next is a later second. After a takeover, a higher number may repeat one of the other picture.
+func (p Pick) precedes(next Pick) bool {
+	if p.Chunk == nil {
+		return true
+	}
+	return next.Seq > p.Seq && (next.Picture == p.Picture || next.Run != p.Run || !next.Moment().Repeats(p.Moment()))
+}
+
+// Chooser picks chunks so that a decoder shows each second at most once, and in order. It moves up only
+// at a keyframe of the full picture, since a decoder can start nowhere else, and when the small picture has shown all before that.
 //
 // The zero value is ready. What its methods return is valid until the next call.
 type Chooser struct {
@@ -29,6 +37,7 @@ type Chooser struct {
 	Interval time.Duration
 
 	last      Pick
+	shown     Pick // the last that a decoder can show, which is not so from a gap to the next full keyframe
 	smallLive bool
 	paused    bool   // the source has been idle since the last pick
 	held      []Pick // full chunks, from a keyframe on
@@ -43,7 +52,7 @@ func (c *Chooser) Chunk(picture chunk.Picture, played *chunk.Chunk) []Pick {
 		c.release()
 	}
 	switch {
-	case c.last.Chunk != nil && next.Seq <= c.last.Seq:
+	case !c.shown.precedes(next):
 	case picture == chunk.Small || c.last.Picture == chunk.Full:
 		c.pick(next)
 	case c.held != nil || next.Flags&chunk.Keyframe != 0:
@@ -80,14 +89,17 @@ func (c *Chooser) release() {
 func (c *Chooser) pick(next Pick) {
 	c.Chunks++
 	c.Interval = 0
-	switch {
-	case c.last.Chunk == nil:
-	case next.Seq == c.last.Seq+1:
-		if !c.paused {
-			c.Interval = next.Time.Sub(c.last.Time)
-		}
-	case next.Run != c.last.Run || !chunk.Follows(c.last.Seq, next.Seq):
-		c.Skips++
+	if c.last.Chunk != nil && next.Seq == c.last.Seq+1 && !c.paused {
+		c.Interval = next.Time.Sub(c.last.Time)
 	}
 	c.last, c.paused, c.picked = next, false, append(c.picked, next)
+
+	follows := c.shown.Chunk != nil && next.Run == c.shown.Run && chunk.Follows(c.shown.Seq, next.Seq)
+	if !follows && next.Picture == chunk.Full && next.Flags&chunk.Keyframe == 0 {
+		return
+	}
+	if !follows && c.shown.Chunk != nil {
+		c.Skips++
+	}
+	c.shown = next
 }

@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -14,6 +16,7 @@ import (
 func TestEachSecondIsPickedOnce(t *testing.T) {
 	for name, c := range map[string]struct{ script, want string }{
 		"down":                           {"F1 f2 live s2 s3 s4", "f1 f2 s3 s4"},
+		"a gap between full keyframes":   {"F1 f3 live s2 f4 s3 F5 s4", "f1 f3 s2 s3 s4 f5"},
 		"up at a keyframe":               {"live s1 f2 s2 f3 s3 F4 f5 s4", "s1 s2 s3 f4 f5"},
 		"up when the small one is there": {"live s1 F4 s2 f5 s3 f6", "s1 s2 s3 f4 f5 f6"},
 		"a keyframe that has been shown": {"live s1 s2 F2 f3 s3 F4", "s1 s2 s3 f4"},
@@ -44,5 +47,22 @@ func TestEachSecondIsPickedOnce(t *testing.T) {
 		if strings.Join(got, " ") != c.want {
 			t.Errorf("%s: picked %v, want %s", name, got, c.want)
 		}
+	}
+}
+
+func TestAfterATakeoverTheOtherPictureRepeatsNoSecond(t *testing.T) {
+	at := func(epoch, place uint32) *chunk.Chunk {
+		return &chunk.Chunk{Header: chunk.Header{Seq: chunk.Number(epoch, place), Time: unit.Instant(place) * unit.Instant(time.Second), Flags: chunk.Keyframe}}
+	}
+	var chooser Chooser
+	chooser.Chunk(chunk.Small, at(1, 7))
+	chooser.Chunk(chunk.Full, at(2, 7))
+	chooser.Chunk(chunk.Full, at(2, 8))
+	if chooser.Chunks != 2 || chooser.Skips != 0 {
+		t.Errorf("%d chunks were picked, with %d skips", chooser.Chunks, chooser.Skips)
+	}
+	chooser.Chunk(chunk.Small, at(2, 10))
+	if chooser.Skips != 1 {
+		t.Errorf("a second that came in neither picture made %d skips", chooser.Skips)
 	}
 }

@@ -16,6 +16,12 @@ import (
 //
 // The zero value is ready, and a copy goes on by itself.
 type Splicer struct {
+	// ForVLC makes a change of picture no break. Its keyframe alone then tells of the new settings, because VLC
+	// would start its demuxer again and wait to fill its buffer. Each Segment has the settings of the last break.
+	ForVLC bool
+
+	settings media.Settings // of the last segment's pictures
+	declared media.Settings // at the last break
 	splicer  media.Splicer
 	decoding chunk.Picture // whose keyframe the decoder had last
 	keyframe media.Frame
@@ -32,11 +38,30 @@ func (s *Splicer) Add(picture chunk.Picture, seq uint64, c media.Content) *media
 	if seg == nil {
 		return nil
 	}
+	before := *s
 	if seg.Keyframe() {
 		s.decoding, s.keyframe = picture, seg.Video[0]
 	}
 	s.last, s.stretch = seg.Video, c.Stretch
+	if s.ForVLC {
+		s.fitToVLC(seg, before, c.Break)
+	}
 	return seg
+}
+
+func (s *Splicer) fitToVLC(seg *media.Segment, before Splicer, sourceBreaks bool) {
+	newSettings := !seg.Settings.Equal(before.settings)
+	s.settings = seg.Settings
+	if seg.Break && newSettings && !sourceBreaks && seg.Settings.Audio == s.declared.Audio {
+		video, ok := withSpacers(before.keyframe, before.last, seg)
+		if ok {
+			seg.Video, seg.Break = video, false
+		}
+	}
+	if seg.Break || before.last == nil {
+		s.declared = seg.Settings
+	}
+	seg.Settings = s.declared
 }
 
 // hold returns a segment that repeats the last full picture, if the chunk is a small one with no newer picture to start at.

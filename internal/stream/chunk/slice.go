@@ -128,6 +128,9 @@ func (p *Proof) Epoch() uint32 { return EpochOf(parseHeader(p[:]).Seq) }
 // SaysEnded reports whether the slice says that the broadcast has ended. It does not check the signature.
 func (p *Proof) SaysEnded() bool { return parseHeader(p[:]).Marks&Ended != 0 }
 
+// Rate returns the stream's rate, as the slice states it. It does not check the signature.
+func (p *Proof) Rate() unit.Rate { return parseHeader(p[:]).Rate }
+
 func (p *Proof) signed() []byte { return p[:headerSize+sha256.Size] }
 
 func bodyOf(raw []byte) []byte { return raw[headerSize : len(raw)-ed25519.SignatureSize] }

@@ -18,8 +18,8 @@ const (
 	maxLeadIn = 32
 	// maxMacroblocks is the largest picture of any level of H.264.
 	maxMacroblocks = 139264
-	// leadInPPS is the id of the grey pictures' own PPS. Encoders count theirs up from 0.
-	leadInPPS = 255
+	// leadInPPS is the id of the grey pictures' own PPS. Encoders count theirs up from 0, and VLC drops the last, 255.
+	leadInPPS = 254
 )
 
 // MarkComplete returns the pictures with each recovery point marked as complete at once. With intra

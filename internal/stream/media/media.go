@@ -14,6 +14,7 @@ package media
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 )
 
@@ -48,6 +49,9 @@ type Settings struct {
 func (s Settings) Equal(o Settings) bool {
 	return bytes.Equal(s.SPS, o.SPS) && bytes.Equal(s.PPS, o.PPS) && s.Audio == o.Audio
 }
+
+// Codecs names the codecs of a Segment with these settings, as RFC 6381 does.
+func (s Settings) Codecs() string { return fmt.Sprintf("avc1.%x,mp4a.40.2", s.SPS[1:4]) }
 
 // Content is a chunk taken apart.
 type Content struct {

@@ -30,6 +30,10 @@ const (
 	exitTime = 100 * time.Millisecond
 )
 
+// toMono is the filter for each count of channels. It keeps that count, so that a player which changes
+// picture need not start its sound again. Two equal channels cost no more than one.
+var toMono = map[uint8]string{1: "anull", 2: "pan=stereo|c0<c0+c1|c1<c0+c1"}
+
 // ffmpeg encodes one chunk at a time.
 type ffmpeg struct{ program string }
 
@@ -87,7 +91,7 @@ func (f ffmpeg) arguments(s second) []string {
 	if s.settings.Audio != (media.Audio{}) {
 		soundRate := min(max(s.rate/soundPart, leastSound), mostSound)
 		videoRate -= soundRate
-		sound = fmt.Sprintf("-c:a aac -ac 1 -ar %d -b:a %d", s.settings.Audio.Rate, soundRate)
+		sound = fmt.Sprintf("-af %s -c:a aac -ar %d -b:a %d", toMono[s.settings.Audio.Channels], s.settings.Audio.Rate, soundRate)
 	}
 	return strings.Fields(strings.Join([]string{
 		"-hide_banner -nostdin -loglevel error -copyts -f mp4 -i pipe:0",
@@ -134,7 +138,7 @@ func retimed(made media.Content, s second, sound soundRun) (media.Content, error
 		c.Audio[i].Data = made.Audio[primer+sound.from+i].Data
 	}
 	if s.settings.Audio != (media.Audio{}) {
-		c.Settings.Audio = media.Audio{Rate: s.settings.Audio.Rate, Channels: 1}
+		c.Settings.Audio = media.Audio{Rate: s.settings.Audio.Rate, Channels: s.settings.Audio.Channels}
 	}
 	return c, nil
 }

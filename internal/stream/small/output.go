@@ -45,7 +45,7 @@ func (o *output) next(header chunk.Header, s second, encoded outcome) Chunk {
 		made.Bytes, made.Why = o.pack(content, s)
 	}
 	if made.Why == nil {
-		o.thinner = thinner{}
+		o.thinner = thinnerAfter(content, s)
 	} else {
 		content, made.Bytes = o.thin(s)
 		made.Method = o.thinner.method

@@ -17,20 +17,31 @@ const mostSoundShare = 0.75
 type thinner struct {
 	method Method // of the picture that stands; empty if there is none
 	still  elementary.Still
+	// ahead says that the picture that stands is an encoded one, and newer than the full picture's last keyframe.
+	ahead bool
 	// The sound since the last break, whose mean rate decides whether it is kept.
 	soundBytes, soundFrames int
+}
+
+// thinnerAfter returns a thinner that holds an encoded chunk's last picture until there is a newer keyframe, so that the show never goes back.
+func thinnerAfter(encoded media.Content, s second) thinner {
+	still, ok := elementary.StillAfter(encoded.Video[0], encoded.Video)
+	if !ok || encoded.Settings.Audio != s.settings.Audio {
+		return thinner{}
+	}
+	return thinner{method: Thinned, still: still, ahead: true}
 }
 
 // choices yields what the next chunk could hold, best first. The thinner goes on from the last one yielded.
 // A keyframe comes whenever the last one has been paid for, even the same one again, because viewers can start only there.
 func (t *thinner) choices(s second, b budget) iter.Seq[media.Content] {
 	return func(yield func(media.Content) bool) {
-		if !s.continues {
+		if !s.continues || t.ahead && s.Settings != nil {
 			*t = thinner{}
 		}
 		sound, standing := t.sound(s, b), *t
 		still, canShow := elementary.NewStill(s.keyframe)
-		if canShow && (b.debt == 0 || t.method == "") {
+		if canShow && !t.ahead && (b.debt == 0 || t.method == "") {
 			t.method, t.still = Thinned, still
 			if !yield(t.content(s, &s.settings, s.keyframe.Data, sound)) {
 				return

@@ -70,3 +70,23 @@ func TestACutEverySecondKeepsToTheRate(t *testing.T) {
 		t.Errorf("it showed %d pictures", got)
 	}
 }
+
+func TestThePictureDoesNotGoBackWhenFFmpegFailsBetweenKeyframes(t *testing.T) {
+	var recent history
+	var made []Chunk
+	var out output
+	for i, full := range signed(t, show(t, 3, 30, "")) {
+		s := recent.add(full.Seq, parse(t, full.Bytes()).Content)
+		s.rate = testRate
+		result := outcome{err: errOverRate}
+		if i == 0 {
+			result.content, result.err = ffmpeg{"ffmpeg"}.encode(t.Context(), s)
+		}
+		made = append(made, out.next(full.Header, s, result))
+	}
+	wantMethods(t, made, Encoded, Thinned)
+	shown := timesShown(t, fileOf(t, made))
+	if !slices.IsSorted(shown) || slices.Max(shown) < 1.9 {
+		t.Errorf("the pictures are of the times %v", shown)
+	}
+}

@@ -53,6 +53,11 @@ export class Picture extends Screen {
     return url;
   }
 
+  /** The player, unless the browser plays HLS by itself. */
+  get hls() {
+    return this.#hls;
+  }
+
   /** Lets go of the video. */
   stop() {
     this.#hls?.off(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);

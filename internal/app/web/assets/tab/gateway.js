@@ -2,6 +2,7 @@
 
 import { make } from "../dom.js";
 import { Picture } from "../picture.js";
+import { saving } from "./saving.js";
 
 const LOOK_EVERY_MS = 1000;
 /** The picture counts as stopped after this many looks. */
@@ -9,6 +10,8 @@ const STOPPED_AFTER = 3;
 /** While it is stopped, the playlist is read after every so many looks. */
 const ASK_EVERY = 4;
 const ASK_TIMEOUT_MS = 10000;
+/** An umbra gateway has these playlists beside the full picture's. */
+const [BOTH, SMALL] = ["live-both.m3u8", "live-small.m3u8"];
 
 /** @type {Promise<boolean> | undefined} */
 let library;
@@ -49,12 +52,16 @@ export class GatewayPicture extends Picture {
   #listed = "";
   #asking = false;
   #left = false;
+  #hasSmall = false;
+  /** A browser's own player cannot be told which picture to take, so it gets another playlist. */
+  #followSaving = () => (this.hls ? this.#limitLevel() : this.#loadAfresh());
 
   /** @param {HTMLVideoElement} video @param {string} playlist */
   constructor(video, playlist) {
     super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6, liveDurationInfinity: true });
     this.#playlist = playlist;
     this.#looking = setInterval(() => this.#look(), LOOK_EVERY_MS);
+    saving.addEventListener("change", this.#followSaving);
     this.#loadAfresh();
   }
 
@@ -68,7 +75,17 @@ export class GatewayPicture extends Picture {
   leave() {
     this.#left = true;
     clearInterval(this.#looking);
+    saving.removeEventListener("change", this.#followSaving);
     this.stop();
+  }
+
+  /** @returns {Omit<Showing, "lag_s">} */
+  get variant() {
+    const { hls } = this;
+    const small = this.#hasSmall && (hls ? !!hls.levels[hls.currentLevel]?.uri.includes(SMALL) : saving.on);
+    const known = this.working && (!!hls || small); // a browser's own player does not tell which it has chosen
+    const why = saving.on ? "saving-data" : "slow-line";
+    return { picture: small ? "small" : "full", why: small && known ? why : undefined, state: known ? "live" : "joining", small_offered: this.#hasSmall, saves_data: saving.on };
   }
 
   /** Whether the gateway has a picture that moves, or that the user holds still. */
@@ -112,8 +129,23 @@ export class GatewayPicture extends Picture {
   }
 
   async #loadAfresh() {
-    if (!await loadHls() || this.#left) return;
-    [this.#listed, this.#standing] = ["", 0];
-    this.load(this.#playlist);
+    const [loaded, both] = await Promise.all([loadHls(), read(this.#beside(BOTH))]);
+    if (!loaded || this.#left) return;
+    [this.#listed, this.#standing, this.#hasSmall] = ["", 0, both.includes(SMALL)];
+    const chosen = saving.on && !Hls.isSupported() ? SMALL : BOTH;
+    this.load(this.#hasSmall ? this.#beside(chosen) : this.#playlist);
+    this.#limitLevel();
+  }
+
+  /** hls.js chooses by the speed of the line, among the pictures that it is allowed. */
+  #limitLevel() {
+    if (this.hls) this.hls.autoLevelCapping = saving.on ? 0 : -1;
+  }
+
+  /** @param {string} name of another playlist of the gateway */
+  #beside(name) {
+    const url = new URL(this.#playlist);
+    url.pathname = url.pathname.replace(/live\.m3u8$/, name);
+    return url.href;
   }
 }
