@@ -33,12 +33,12 @@ type screen struct {
 	name, dir string
 }
 
-func startScreen(t *testing.T, player, url string) *screen {
+func startScreen(t *testing.T, player, url string, options ...string) *screen {
 	// Not t.TempDir, whose parent only its owner may enter.
 	dir, err := os.MkdirTemp("", "umbra-screen-")
 	must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	cmd := exec.Command(need(t, player), strings.Fields(strings.Replace(players[player], "URL", url, 1))...)
+	cmd := exec.Command(need(t, player), strings.Fields(strings.Replace(players[player], "URL", url+" "+strings.Join(options, " "), 1))...)
 	cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
 	if os.Geteuid() == 0 { // VLC runs only as an ordinary user
 		const nobody = 65534

@@ -23,10 +23,8 @@ import (
 	"umbra/lab/browser"
 )
 
-// asIPhone leaves only what an iPhone has. Debian builds WebKit without WebRTC, so a WebSocket stands in for the data channel.
-// It also adds what the test wants to know to each status.
-const asIPhone = `
-delete self.MediaSource;
+// overBridge lets a WebSocket stand in for the data channel. Debian builds WebKit without WebRTC.
+const overBridge = `
 delete self.RTCRtpScriptTransform;
 self.RTCPeerConnection = class {
 	createDataChannel() {
@@ -38,7 +36,11 @@ self.RTCPeerConnection = class {
 	async setLocalDescription() {}
 	async setRemoteDescription() {}
 	close() { this.socket.close() }
-};
+};`
+
+// asIPhone leaves only what an iPhone has. It also adds what the test wants to know to each status.
+const asIPhone = overBridge + `
+delete self.MediaSource;
 let locks = [], speedChanges = 0;
 const request = WakeLock.prototype.request;
 WakeLock.prototype.request = function (kind) { return request.call(this, kind).then((lock) => (locks.push(lock), lock)) };

@@ -74,7 +74,6 @@ export const sentences = {
   "{} from the source": "التأخر عن المصدر: {}",
 
   // The two pictures
-  "Live, small picture": "مباشر، صورة صغيرة",
   "Save data": "توفير البيانات",
   "This is the full picture.": "هذه هي الصورة الكاملة.",
   "This is the small picture, because there is no place for you in the full one yet.": "هذه هي الصورة الصغيرة، لأنه لا مكان لك في الصورة الكاملة بعد.",

@@ -71,7 +71,6 @@ export const sentences = {
   "{} from the source": "{} de retraso",
 
   // The two pictures
-  "Live, small picture": "En directo, imagen pequeña",
   "Save data": "Ahorrar datos",
   "This is the full picture.": "Esta es la imagen completa.",
   "This is the small picture, because there is no place for you in the full one yet.": "Esta es la imagen pequeña, porque aún no hay sitio para ti en la completa.",

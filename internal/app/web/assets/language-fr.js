@@ -71,7 +71,6 @@ export const sentences = {
   "{} from the source": "à {} de la source",
 
   // The two pictures
-  "Live, small picture": "En direct, petite image",
   "Save data": "Économiser les données",
   "This is the full picture.": "Vous voyez l’image en pleine qualité.",
   "This is the small picture, because there is no place for you in the full one yet.": "Vous voyez la petite image, car il n’y a pas encore de place pour la pleine qualité.",

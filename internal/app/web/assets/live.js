@@ -1,6 +1,6 @@
 // Keeps a Picture close to live, and playing, whatever happens upstream.
 
-import { bufferedEnd, keepDistance } from "./distance.js";
+import { bufferedEnd } from "./distance.js";
 import { Picture } from "./picture.js";
 
 // A browser's own HLS player gets the standard playlist. hls.js, which this page steers, may start nearer to live.
@@ -52,6 +52,6 @@ export class LivePicture extends Picture {
     const end = bufferedEnd(video);
     if (video.paused || video.seeking || Number.isNaN(end) || end === this.#end) return;
     this.#end = end;
-    keepDistance(video, AIM_S);
+    this.steer(AIM_S);
   }
 }

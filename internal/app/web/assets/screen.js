@@ -1,8 +1,13 @@
 // What a video element shows, and how old that is, whatever feeds it.
 
+import { braceForSmall, keepDistance } from "./distance.js";
+
 export const H264 = 'video/mp4; codecs="avc1.42E01E"';
 
 export const NO_H264 = "This browser cannot play H.264, the format of the video.";
+
+/** The small picture comes less evenly, because the origin encodes it, or because its line is slow. So this much more is kept in hand. */
+const MORE_OF_SMALL_S = 0.7;
 
 export class Screen {
   /** The position of the frame last drawn, in seconds. The playhead follows the sound, and runs on past a frozen picture. */
@@ -10,6 +15,11 @@ export class Screen {
   /** The origin's clock minus this page's. The computer's wall clock plays no part. */
   #clockOffsetMs = NaN;
   #shownTimeMs = NaN;
+  /** Whether the full picture plays, and the user has asked for the small one. */
+  #leavingFull = false;
+  #small = false;
+  /** A browser's own HLS player keeps its own distance, and may fail if it is steered. */
+  #steered = false;
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
@@ -50,6 +60,17 @@ export class Screen {
   /** Takes each new status of umbra. @param {Status} status */
   follow(status) {
     this.#clockOffsetMs = (status.origin_time_ms ?? NaN) - performance.now();
+    const { showing } = status, wasLeaving = this.#leavingFull;
+    this.#leavingFull = !!showing?.saves_data && showing.small_offered && showing.picture === "full";
+    this.#small = showing?.picture === "small";
+    if (this.#leavingFull && !wasLeaving && this.#steered) braceForSmall(this.video, Infinity);
+  }
+
+  /** Steers a live video. Call it just after a chunk has come. @param {number} aimS the seconds to have in hand now */
+  steer(aimS) {
+    this.#steered = true;
+    if (this.#leavingFull) braceForSmall(this.video, aimS);
+    else keepDistance(this.video, this.#small ? aimS + MORE_OF_SMALL_S : aimS);
   }
 
   /** Whether the browser has a decoder for the stream. Some builds for Linux have none. */

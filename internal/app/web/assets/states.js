@@ -25,7 +25,7 @@ const USE_ANOTHER_PLAYER = "Try another browser, or VLC with the address at the 
  * @property {string} [detail]
  */
 
-/** @type {Record<State | "unanswered" | "starting" | "paused" | "small" | "gap" | "undecodable" | "blank" | "missed" | "displaced", Words>} */
+/** @type {Record<State | "unanswered" | "starting" | "paused" | "gap" | "undecodable" | "blank" | "missed" | "displaced", Words>} */
 const WORDS = {
   "joining": { label: "Joining", tone: "notice", title: "Finding you a place", detail: "Looking for another viewer who can pass you the stream." },
   "queued": { label: "In the queue", tone: "notice", title: "You are in the queue", detail: "Every place is taken just now. The picture starts by itself when one opens." },
@@ -34,7 +34,6 @@ const WORDS = {
   "blank": { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_ANOTHER_PLAYER}` },
   "undecodable": { label: "No picture", tone: "critical", title: "No picture in this browser", detail: `${NO_H264} ${USE_ANOTHER_PLAYER}` },
   "live": { label: "Live", tone: "good" },
-  "small": { label: "Live, small picture", tone: "good" },
   "gap": { label: "Live, after a gap", tone: "degraded", title: "A moment was lost", detail: "Part of the stream never arrived, so the picture skips it." },
   "behind": { label: "Behind", tone: "degraded", title: "This is not live", detail: "The stream is late or cut off. The picture will catch up by itself." },
   "displaced": { label: "Waiting for a place", tone: "degraded", title: "Waiting for a place", detail: "You lost your place, and every other one is taken just now. The picture starts again by itself when one opens." },
@@ -79,8 +78,7 @@ export function describe(status, picture, { recentGap, blankS }) {
   if (picture.lagS > BEHIND_S) return describeBehind(status);
   if (!picture.showing || Number.isNaN(picture.lagS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
   if (picture.ranOut) return WORDS.starting; // it is on air again, and the last picture still stands
-  if (recentGap) return WORDS.gap;
-  return status.showing?.picture === "small" ? WORDS.small : WORDS.live;
+  return recentGap ? WORDS.gap : WORDS.live;
 }
 
 /**

@@ -1,6 +1,6 @@
 // The live picture of a page that runs umbra itself. It keeps close to live, and playing, whatever happens to the decoder.
 
-import { bufferedEnd, keepDistance } from "../distance.js";
+import { bufferedEnd } from "../distance.js";
 import { Screen } from "../screen.js";
 import { VideoSource } from "./source.js";
 
@@ -79,6 +79,6 @@ export class FedPicture extends Screen {
     // The timeline does not begin at zero, and the browser may have dropped a part of it.
     const start = video.buffered.start(video.buffered.length - 1);
     if (video.currentTime < start && (first || !video.paused)) video.currentTime = Math.max(start, end - AIM_S);
-    if (!video.paused) keepDistance(video, AIM_S);
+    if (!video.paused) this.steer(AIM_S);
   }
 }
