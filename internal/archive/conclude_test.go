@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -85,6 +86,35 @@ func TestAnItemIsArchivedOnlyIfItsCopiesExistTogether(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestartDoesNotCountAFileWhoseEntryIsOnTwoHosts(t *testing.T) {
+	s := newSwarm(t, 2)
+	var refused, mended atomic.Bool
+	s.addKeeper(watched(func(name string, flag int) error {
+		if strings.HasPrefix(name, "catalogue/") && flag&os.O_CREATE != 0 && !mended.Load() {
+			refused.Store(true)
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s.awaitKeepers(3)
+	adding, giveUp := context.WithCancel(t.Context())
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: t.TempDir() + "/receipt"}
+	east, ended := s.authority(), make(chan error)
+	go func() { ended <- s.addAs(adding, east, job, func(station.AddEvent) {}) }()
+	s.await("the entry is signed", refused.Load)
+	giveUp()
+	<-ended
+	s.origin.stop()
+	s.origin.start()
+	s.await("the origin has started", func() bool { return s.origin.origin.Status().Origin.Surveyed })
+	counted := s.origin.origin.Status().Origin.FilesArchived
+	if counted != 0 {
+		t.Errorf("the origin counts %d archived files", counted)
+	}
+	mended.Store(true)
+	s.await("the file is archived without its station", func() bool { return s.origin.origin.Status().Origin.FilesArchived == 1 })
 }
 
 // awaitViewers has every keeper watch the stream, and waits until the origin has had time to learn that.

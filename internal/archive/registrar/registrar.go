@@ -77,6 +77,7 @@ type Registrar struct {
 	backlog      backlog
 
 	unannounced  unannounced
+	interrupted  []signedAt // only finishInterrupted uses it, once the registrar runs
 	unconfirmed  unconfirmed
 	survey       atomic.Pointer[Status]
 	rollCall     rollCall
@@ -110,6 +111,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if err := r.recallUnannounced(); err != nil {
 		r.Log.Warn("the catalogue cannot be read, so the count of archived chunks may be a few too high", "err", err)
 	}
+	r.interrupted = r.recallInterrupted()
 	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
 		return nil, err
 	}
@@ -149,7 +151,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.seekWatcher)...)
+		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.seekWatcher, r.finishInterrupted)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

@@ -51,6 +51,7 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	signed := catalogue.Sign(r.Key, *next, e)
 	if !e.IsRecord() {
 		r.unannounced.add(*next, e, r.Catalogue.Repeats(e))
+		r.markSigning(e)
 	}
 	// If this fails the entry has reached nobody, so its position is still free.
 	added, err := r.Catalogue.Append([]catalogue.Signed{signed})
