@@ -15,7 +15,7 @@ type Indoors struct {
 }
 
 // visitSize is what a Visit is padded to, so that the answer to a forged one is no larger.
-const visitSize = 200
+const visitSize = 300
 
 func (*Indoors) kind() kind { return kindIndoors }
 func (m *Indoors) code(c *coder) {
@@ -94,6 +94,11 @@ type Visit struct {
 	Self    Door
 	Via     netip.AddrPort // the screen's introducer, by which the directory can call it back
 	Squeeze Squeeze        // that the screen has just felt
+
+	// These help to find the screen's own building, where several share an address.
+	Line    Line           // zero in a browser, which cannot know it
+	Home    identity.Tag   // the head that it was last below, or zero
+	Foreign []identity.Tag // heads whose trees it has failed to reach
 }
 
 func (m *Visit) code(c *coder) {
@@ -102,10 +107,16 @@ func (m *Visit) code(c *coder) {
 	m.Self.code(c)
 	c.addr(&m.Via)
 	u8(c, &m.Squeeze)
+	u16(c, &m.Line)
+	u32(c, &m.Home)
+	list(c, &m.Foreign, MaxForeign, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 }
 
+// MaxForeign is the most trees that a Visit rules out.
+const MaxForeign = 48
+
 // MaxDoors is the most doors in an answer.
-const MaxDoors = 5
+const MaxDoors = 8
 
 // Doors answers a Visit.
 type Doors struct {

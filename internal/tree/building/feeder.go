@@ -64,6 +64,10 @@ func (f *Feeder) Len() int {
 
 // Receive handles a packet on a local connection that a neighbour has dialled.
 func (f *Feeder) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
+	if p.Waited > tuning.SuspectAfter { // the child has left by now, and its Bye waits further back
+		f.node.Conns.Close(now, c)
+		return
+	}
 	c.Arrived(now, p)
 	l, known := c.Role.(*fedLane)
 	if !known {
