@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// A viewer whose own parent or line has failed is at risk once it is cutOffLate late. Nearly all repairs are quicker.
+	// A viewer whose own parent has failed is at risk once it is cutOffLate late. Nearly all repairs are quicker.
 	cutOffLate = 2 * time.Second
+	// One whose stream is choked is once it is chokedEarly late, because that seldom mends, and befalls few at a time.
+	chokedEarly = time.Second
 	// One that gets nothing from a sound parent is once it is fedLate late. Its oldest missing second then has 3.5 s left, which is enough to join another tree.
 	fedLate = 3500 * time.Millisecond
 	// One that is being fed is at risk if, at its present pace, it would be mostLate late within joinTakes.
@@ -46,7 +48,9 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 		return false
 	case u.rest.resting() || f.urgent && f.intent == wire.Need:
 		return true
-	case u.parent.link == nil || f.cutOff() || u.shortfall.suspect():
+	case u.shortfall.suspect():
+		return late > chokedEarly
+	case u.parent.link == nil || f.cutOff():
 		return late > cutOffLate
 	case fed:
 		return late > cutOffLate && expected > mostLate
