@@ -47,7 +47,7 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
-	SmallSpare: 0.08, StrictSpare: 0.25, SmallAhead: 6 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
+	SmallSpare: 0.06, StrictSpare: 0.25, SmallAhead: 4 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
 
 	SlotCost:        1.45,
 	SafeCost:        1.13,

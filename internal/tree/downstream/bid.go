@@ -113,7 +113,7 @@ func (b *bid) hasSlot() bool {
 	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)):
 		return n.MostKept()-n.Account.Booked() > min(1, len(b.promises))
 	case b.Lead == 0 && !b.backlogged(now):
-		return b.room() > min(1, len(b.promises))
+		return b.roomFor(b.asker) > min(1, len(b.promises))
 	case b.Intent >= wire.Rescue:
 		return b.unused(now) > 0 && b.Len() <= n.SafeSlots()
 	}

@@ -7,6 +7,9 @@ import (
 	"umbra/internal/tuning"
 )
 
+// smallTrails is about how much later than the full picture the small one is signed. Its leaves have that much less time to lend.
+const smallTrails = 1500 * time.Millisecond
+
 // mayTrail returns how far a leaf may fall behind this node. One that is far away needs more of its time for repairs and for a move.
 func (cs *Children) mayTrail(ch *child) time.Duration {
 	return cs.leafDelay - tuning.KeptTrips*tuning.Distance(ch.link.RTT)
@@ -27,6 +30,9 @@ func (cs *Children) measure() {
 func (cs *Children) updateCredit(now unit.Instant, source Source) {
 	n := cs.node
 	cs.leafDelay = tuning.LeafLateness - source.Lateness(now)
+	if n.Small() {
+		cs.leafDelay -= smallTrails
+	}
 	cs.noteLateChild(now, source.Lateness(now))
 	if !n.Wanted() || n.Position.IsRoot() || cs.backlogged(now) || source.Late(now) {
 		cs.steadySince = now

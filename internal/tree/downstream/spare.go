@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
@@ -55,7 +56,19 @@ func (cs *Children) noteUpload(now unit.Instant) {
 }
 
 // free returns the slots that joiners and climbers may have.
-func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
+func (cs *Children) free(now unit.Instant) int {
+	return max(0, cs.unused(now)-cs.missing(now)-cs.refuge())
+}
+
+// refuge returns the small slots that a large relay gives to no joiner. Orphans of both pictures turn to the servers first,
+// and one of the full picture needs its room in one piece.
+func (cs *Children) refuge() int {
+	const oneIn = 24
+	if !cs.node.Small() || !cs.node.Uplink.Declared() {
+		return 0
+	}
+	return cs.node.Slots() / oneIn
+}
 
 // unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
 func (cs *Children) unused(now unit.Instant) int {
@@ -74,6 +87,16 @@ func (cs *Children) unused(now unit.Instant) int {
 
 // room returns the slots that an orphan may have.
 func (cs *Children) room() int { return cs.node.ForOrphans() - cs.node.Account.Booked() }
+
+// roomFor returns the slots that an orphan which is not yet in need may have. An open host keeps slots for
+// viewers that nobody else can feed, so those do not go to a viewer of the full picture that has others to turn to.
+func (cs *Children) roomFor(orphan *wire.Contact) int {
+	n := cs.node
+	if n.Twin != nil && !n.Small() && n.Conns.NAT.Open() && !nat.NeedsOpen(orphan) && !n.Position.IsRoot() {
+		return n.SafeSlots() - n.Account.Booked()
+	}
+	return cs.room()
+}
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {

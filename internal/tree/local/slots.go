@@ -82,10 +82,10 @@ func (n *Node) MostKept() int {
 	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.safeCost()))
 }
 
-// ForOrphans returns how many children the node has before it refuses an orphan that is not yet in need. An open host does not offer
-// the full picture's orphans the slots that it keeps, because they have others to turn to, and those for whom it keeps them have not.
+// ForOrphans returns how many children the node offers to take, if they have lost their parents. One that is in need gets up to MostKept.
+// While whole slots are short, a small node offers none of the free ones, because one small child would spoil a slot for the full picture.
 func (n *Node) ForOrphans() int {
-	if n.Twin != nil && !n.Small() && n.Conns.NAT.Open() {
+	if n.Small() && n.Twin.Position.Tight && !n.Conns.NAT.Open() {
 		return n.SafeSlots()
 	}
 	return n.MostKept()

@@ -17,6 +17,9 @@ import (
 // originKeepsFull is the number of slots that an origin never gives to the small picture. With fewer, the full tree could hardly change its top.
 const originKeepsFull = 2
 
+// viewersPerTopSlot is the number of peers in the full tree for which an origin holds on to one full slot, up to half of them.
+const viewersPerTopSlot = 20
+
 // allotment is what the origin has last asked this peer to keep for the small picture.
 type allotment struct {
 	offered   bool      // the origin sends a small picture
@@ -77,7 +80,9 @@ func (n *Node) OwesSmall() bool {
 func (n *Node) kept(whole int) int {
 	exact := n.allotment.share * float64(whole)
 	if n.Position.IsRoot() {
-		return max(0, min(int(math.Ceil(exact)), whole-originKeepsFull))
+		// The larger the full tree is, the more it needs a broad top, and the more relays there are to carry the small picture.
+		forFull := max(originKeepsFull, min(whole/2, int(n.Position.Audience)/viewersPerTopSlot))
+		return max(0, min(int(math.Ceil(exact)), whole-forFull))
 	}
 	if n.allotment.offered && n.Uplink.Declared() && whole >= tuning.ProbedSlots {
 		exact = max(exact, 1) // joiners ask servers first, so those are always in the small tree

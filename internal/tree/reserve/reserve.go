@@ -71,10 +71,10 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 	}
 	largest := full.largestClass()
 	for c := range wire.ReachClassCount {
-		lacking := -float64(small.Classes[c].Free)
+		lacking := wanted[c] - float64(small.Classes[c].Free)
 		for other := range wire.ReachClassCount {
-			if wanted[c] > 0 && supply[other] <= supply[c] { // a class that reaches fewer relays has its room among this one's
-				lacking += wanted[other]
+			if other != c && wanted[c] > 0 && supply[other] <= supply[c] { // a class that reaches fewer relays has its room among this one's
+				lacking += min(wanted[other], float64(small.Classes[other].Free))
 			}
 		}
 		if lacking < 0 { // a whole slot is given back only if the rest is enough

@@ -133,7 +133,11 @@ func (f *finder) makeRoom(now unit.Instant) {
 	}
 	// Leaves go first, and a large crowd goes slowly enough for the bulletin to stop it.
 	size := time.Duration(u.down.Subtree.Totals().Size)
-	f.roomAt = now.Add(unit.Jitter(n.Rand, tuning.MakeRoomEvery*min(size, tuning.LargeSubtree/4)) + size*(u.asker.crowdDelay()%tuning.LastRetry))
+	pause := unit.Jitter(n.Rand, tuning.MakeRoomEvery*min(size, tuning.LargeSubtree/4))
+	if !n.Small() || size > 1 { // a small leaf does no harm by going when it need not have
+		pause += size * (u.asker.crowdDelay() % tuning.LastRetry)
+	}
+	f.roomAt = now.Add(pause)
 }
 
 func (f *finder) advance(now unit.Instant) unit.Instant {
