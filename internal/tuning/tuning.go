@@ -18,6 +18,8 @@ type Values struct {
 	SmallAhead time.Duration
 	// StrictAhead is the same for viewers that only open hosts can feed. Few joiners bring room for them.
 	StrictAhead time.Duration
+	// Refuge is the share of its upload that a server in the link keeps for orphans which nobody else has taken.
+	Refuge float64
 	// LeastRemainder is the small slots for which a viewer of the full picture joins the small tree too. It takes one there itself.
 	LeastRemainder float64
 
@@ -47,7 +49,7 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
-	SmallSpare: 0.06, StrictSpare: 0.25, SmallAhead: 4 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
+	Refuge: 0.15, SmallSpare: 0.12, StrictSpare: 0.25, SmallAhead: 6 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
 
 	SlotCost:        1.45,
 	SafeCost:        1.13,

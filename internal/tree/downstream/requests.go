@@ -104,7 +104,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 			return wire.Descendant
 		}
 		// If the asker's parent is a child here, its failure frees its own slot.
-		room := r.children.room() + min(1, r.children.count(func(ch *child) bool { return ch.id() == m.Parent.ID }))
+		room := r.children.roomFor(&l.Peer.Contact) + min(1, r.children.count(func(ch *child) bool { return ch.id() == m.Parent.ID }))
 		if r.countClients(func(o *link) bool { return o.client == wire.Standby && o.clientOf == m.Parent.ID }) >= room {
 			return wire.Full
 		}

@@ -56,19 +56,7 @@ func (cs *Children) noteUpload(now unit.Instant) {
 }
 
 // free returns the slots that joiners and climbers may have.
-func (cs *Children) free(now unit.Instant) int {
-	return max(0, cs.unused(now)-cs.missing(now)-cs.refuge())
-}
-
-// refuge returns the small slots that a large relay gives to no joiner. Orphans of both pictures turn to the servers first,
-// and one of the full picture needs its room in one piece.
-func (cs *Children) refuge() int {
-	const oneIn = 24
-	if !cs.node.Small() || !cs.node.Uplink.Declared() {
-		return 0
-	}
-	return cs.node.Slots() / oneIn
-}
+func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
 
 // unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
 func (cs *Children) unused(now unit.Instant) int {

@@ -31,6 +31,8 @@ type Node struct {
 
 	// Twin is the process's node in the other picture's tree, or nil.
 	Twin *Node
+	// Named says that the node is a server which the link names.
+	Named bool
 	// Retiring says that a small node takes no more children, and will leave its tree once it has none.
 	Retiring  bool
 	allotment allotment

@@ -50,7 +50,15 @@ func (n *Node) budget() unit.Rate { return n.Uplink.Capacity().Times(1 - n.Limit
 
 // slotsBeside returns how many children the node's upload feeds beside so many of the twin's.
 func (n *Node) slotsBeside(others int, cost float64) int {
-	left := n.budget()
+	return n.slotsLeft(n.budget(), others, cost)
+}
+
+// offeredBeside is slotsBeside, without the refuge.
+func (n *Node) offeredBeside(others int, cost float64) int {
+	return n.slotsLeft(n.budget()-n.refuge(), others, cost)
+}
+
+func (n *Node) slotsLeft(left unit.Rate, others int, cost float64) int {
 	if others > 0 {
 		left -= tuning.Feed(n.Twin.Rate, min(cost, n.Tuning.SafeCost)) * unit.Rate(others)
 	}
@@ -88,7 +96,8 @@ func (n *Node) ForOrphans() int {
 	if n.Small() && n.Twin.Position.Tight && !n.Conns.NAT.Open() {
 		return n.SafeSlots()
 	}
-	return n.MostKept()
+	offered := max(n.Limits.MinSlots, n.offeredBeside(n.twinsChildren(), n.safeCost()))
+	return max(offered, min(n.Account.Counted(), n.MostKept()))
 }
 
 // MostFed returns how many children the upload carries with nothing to spare.

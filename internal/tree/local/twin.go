@@ -69,7 +69,7 @@ func (n *Node) Allot(m *wire.SignedBulletin) {
 // OwesSmall reports whether the small picture's tree needs upload of this node's, which must be the full one.
 func (n *Node) OwesSmall() bool {
 	cost := n.Tuning.SafeCost
-	whole := n.slotsBeside(0, cost)
+	whole := n.offeredBeside(0, cost)
 	remainder := n.budget() - tuning.Feed(n.Rate, cost)*unit.Rate(whole)
 	wanted := n.allotment.remainder != 0 && remainder >= n.allotment.remainder && n.Allowed(n.Limits.MaxChildren) > whole
 	return n.kept(whole) > 0 || wanted && !nat.NeedsOpen(new(n.Conns.NAT.Self()))
@@ -93,18 +93,27 @@ func (n *Node) kept(whole int) int {
 // allotted returns the slots of the node's own picture. The full one has the whole slots that are not kept, and the small one all the rest.
 func (n *Node) allotted(cost float64) int {
 	if !n.Small() {
-		whole := n.slotsBeside(0, cost)
+		whole := n.offeredBeside(0, cost)
 		if n.Twin == nil && !n.allotment.offered {
 			return whole
 		}
-		return min(whole-n.kept(whole), n.slotsBeside(n.twinsChildren(), cost))
+		return min(whole-n.kept(whole), n.offeredBeside(n.twinsChildren(), cost))
 	}
 	if n.Retiring {
 		return 0
 	}
 	full := n.Twin
-	whole := full.slotsBeside(0, full.safeCost())
-	return n.slotsBeside(max(whole-full.kept(whole), full.Limits.MinSlots, n.twinsChildren()), cost)
+	whole := full.offeredBeside(0, full.safeCost())
+	return n.offeredBeside(max(whole-full.kept(whole), full.Limits.MinSlots, n.twinsChildren()), cost)
+}
+
+// refuge returns the upload that a server in the link keeps for orphans which nobody else has taken, while room is short.
+func (n *Node) refuge() unit.Rate {
+	full := n.Full()
+	if !full.Named || !full.allotment.offered || !full.Position.Tight {
+		return 0
+	}
+	return n.budget().Times(n.Tuning.Refuge)
 }
 
 func (n *Node) twinsChildren() int {

@@ -41,6 +41,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 	}
 	if b.Signed != before {
 		u.node.Allot(b.Signed)
+		u.node.Named = u.node.Uplink.Declared() && u.isRefuge()
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
 	}

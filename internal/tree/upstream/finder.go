@@ -31,6 +31,7 @@ type finder struct {
 	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
 	vainUntil  unit.Instant // each request that was in vain puts this off by vainEvery
 	avoided    local.Blocklist
+	refuge     refuge
 }
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
@@ -190,7 +191,10 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		f.intent, f.retryAt = wire.Need, now
 		u.monitor.lead = min(u.monitor.lead, tuning.CloseEnough)
 	}
-	cutOff = cutOff || f.intent == wire.Need
+	if f.intent == wire.Need {
+		cutOff = true
+		f.seekRefuge(now)
+	}
 	if now >= f.retryAt {
 		f.tryFallbacks(now, cutOff)
 	}
