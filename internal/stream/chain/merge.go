@@ -16,10 +16,10 @@ func (m *merger) add(r *run) {
 	earlier, from := calendar{}, len(m.show)
 	for i, l := range m.show {
 		l.position = i
+		if r.late && slices.Contains(l.numbers, r.after) {
+			r.fills, from = l, min(from, i)
+		}
 		for _, s := range l.twins {
-			if r.late && s.Seq == r.after {
-				r.fills, from = l, min(from, i)
-			}
 			if s.at.Add(s.length) > r.first().at.Add(-maxApart) && r.beside(s.run) {
 				earlier.add(s)
 				from = min(from, i)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,15 @@ func TestPicturesAreNotCountedOnPastACutToAnotherTelescope(t *testing.T) {
 func TestASecondThatWasSignedLateIsLeftOutWhereTheShowHasNoHole(t *testing.T) {
 	for _, after := range []uint64{0, chunk.Number(1, 3)} {
 		expect(t, recorded(Record{Late: true, After: after}, stretch{7, 1, 1, 0, "abcdefghijklmn"}, stretch{7, 2, 900, 3.2, "X"}), "abcdefghijklmn", "unaired x")
+	}
+}
+
+func TestALateSecondThatFollowsAShortChunkIsJudgedAtTheWholeOne(t *testing.T) {
+	whole, short, late := cutAt(1, false, 0, 12, 24), cutAt(2, false, 0, 4), cutAt(4, true, 4, 7, 18)
+	for i := range late {
+		late[i].Link = Record{Late: true, After: short[0].Seq}.Link()
+	}
+	if show, _ := Show(slices.Concat(whole, short, late)); !slices.Equal(show, whole) {
+		t.Errorf("the show has %d chunks", len(show))
 	}
 }

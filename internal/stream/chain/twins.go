@@ -19,8 +19,9 @@ const (
 
 // A slot is one second of the show. Its twins are the chunks that have all of it, in the order of their runs.
 type slot struct {
-	twins []*second
-	seen  bool // viewers were given it, or a part of it
+	twins   []*second
+	numbers []uint64 // theirs, and those of the chunks that have only its start
+	seen    bool     // viewers were given it, or a part of it
 	// While a run is merged, position is the slot's index in the show, and taken is the last run that had it.
 	position int
 	taken    *run
@@ -29,6 +30,7 @@ type slot struct {
 // add takes a twin. If it has more or fewer pictures than the others, only the longer stay.
 func (l *slot) add(n *second) {
 	n.slot, l.taken, l.seen = l, n.run, l.seen || !n.Unseen
+	l.numbers = append(l.numbers, n.Seq)
 	switch {
 	case len(l.twins) == 0 || l.twins[0].Print == n.Print:
 		l.twins = append(l.twins, n)
