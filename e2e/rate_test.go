@@ -20,7 +20,7 @@ type rateStatus struct {
 	LagS       float64 `json:"lag_s"`
 	StreamMbps float64 `json:"stream_mbps"`
 	Counters   struct{ Chunks, Gaps int }
-	Origin     struct{ Watching, Behind, Queue, Spare int }
+	Origin     struct{ Watching, Small, Behind, Queue, Spare int }
 	Encoder    struct{ Mbps float64 }
 }
 
@@ -161,7 +161,7 @@ func TestAConfirmedRaiseKeepsTheStreamForAllWhoStillFit(t *testing.T) {
 	eventually(t, "the origin to count them", func() bool {
 		watch()
 		o := origin.rated().Origin
-		return o.Watching == 2 && o.Behind == 5 && o.Queue == 0
+		return o.Watching == 2 && o.Small > 0 && o.Small+o.Behind == 5 && o.Queue == 0
 	})
 
 	stopEncoder()

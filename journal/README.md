@@ -15,6 +15,7 @@ describes the product as it is today.
 ## Encoders, players and pages
 
 - [Making the small picture](small-picture-source.md)
+- [Planning for two pictures](small-picture-plan.md)
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)
 - [An encoder that is late, and one whose clock drifts](source-backlog.md)

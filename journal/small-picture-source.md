@@ -59,7 +59,7 @@ Sound that takes over three quarters of the rate is left out. Each chunk says ho
 | The origin has one or two slots. | Those come first, and the small picture is sent only if one child fits beside them. | Converting one would halve the top of the whole tree for six small viewers. |
 | The chunks hold no video. | Bulletins stop offering the small picture, unless the source posts small chunks. Each is found again by the hash of its full chunk. | Offering an empty picture would count its viewers as served, and keep upload for nothing. Pairing by number fails, since a backup numbers its buffered chunks only when it takes over. |
 | A backup must encode its first chunk, which may have no keyframe. | It keeps the other origin's pictures since the last keyframe, and tries ffmpeg every 10 s, so it can warn beforehand. | Encoding all the time would cost ten times as much, for chunks that are thrown away. |
-| Nobody watches the small picture. | It is encoded all the same. | Encoding on demand would start the first viewer on a thinned keyframe of up to 4 s of the rate. That was not built. |
+| Nobody watches the small picture. | It is encoded all the same. On the tests' 640x360 stream that takes 0.25 cores, of which 0.09 is starting ffmpeg. | Encoding on demand would start the first viewer on a thinned keyframe of up to 4 s of the rate. That was not built. |
 
 ## What is left
 

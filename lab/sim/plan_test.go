@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/small"
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -18,29 +21,43 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 	for name, crowd := range map[string]capacity.Crowd{
 		"short of upload":     {Viewers: 1000, Phones: 0.8, Uploads: upTo(20), Open: 1},
 		"short of open ports": {Viewers: 1000, Phones: 0.3, Uploads: upTo(12), Open: 0.1, Symmetric: 0.45, SymmetricPhones: 0.45},
+		"tabs and phones": {Viewers: 800, Phones: 0.75, Uploads: upTo(10), Browsers: 0.8, Open: 0.4, Symmetric: 0.1, SymmetricPhones: 0.25, SlowLines: 0.2,
+			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
+		"tabs on fibre": {Viewers: 500, Phones: 0.94, Uploads: []capacity.Tier{{Share: 1, From: 100 * unit.Mbps, To: 100 * unit.Mbps}}, Browsers: 1, Small: small.DefaultRate},
+		"slow lines":    {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
+		"only phones":   {Viewers: 600, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := load(t, "just-enough")
-			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 70, 50, nil, false
+			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 110, 90, nil, false
 			s.Stream.SmallMbps, s.Crowds = crowd.Small.InMbps(), crowdsOf(crowd, s.Crowds[0])
+			if crowd.Phones == 1 { // they bring no room, so the crowd settles only as those who came first leave
+				s.Churn.PerMin, s.Churn.During = 4, scenario.Range{20, 75}
+			}
 			crowd.OriginUpload = rateOf(s.Origin.UploadMbps)
 			plan, err := crowd.Plan(rateOf(s.Stream.Mbps))
 			if err != nil {
 				t.Fatal(err)
 			}
 			r := play(t, s, Options{Workers: 1})
+			var wrong error
 			for _, figure := range []struct {
 				name    string
 				planned int
 				share   float64
-			}{{"full", plan.Full, 1 - r.LostShare}, {"small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
+			}{{"the full", plan.Full, 1 - r.LostShare}, {"the small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
 				played := figure.share * float64(crowd.Viewers)
 				t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
-				// A tenth of a count near zero would be under one viewer.
-				if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.02*float64(crowd.Viewers)) {
-					t.Errorf("the plan is off by over a tenth")
+				// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
+				if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.04*float64(crowd.Viewers)) {
+					wrong = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
 				}
+			}
+			if crowd.Phones == 1 {
+				knownbug.Open(t, "If a crowd brings almost no upload of its own, fewer get a picture than umbra plan says.", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
 			}
 		})
 	}
@@ -61,7 +78,7 @@ func crowdsOf(c capacity.Crowd, like scenario.Crowd) (crowds []scenario.Crowd) {
 	server, phone, program := like, like, like
 	server.Kind, server.Arrive, server.Upload = scenario.Relay, scenario.Range{0, 1}, []scenario.Tier{{Share: 1, Mbps: scenario.Fixed(c.ServerUpload.InMbps())}}
 	phone.Kind, phone.Upload = scenario.Phone, []scenario.Tier{{Share: 1, Mbps: scenario.Fixed(0.5)}}
-	program.Upload = nil
+	server.Churns, program.Upload = new(false), nil
 	for _, t := range c.Uploads {
 		program.Upload = append(program.Upload, scenario.Tier{Share: t.Share, Mbps: scenario.Range{t.From.InMbps(), t.To.InMbps()}})
 	}

@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// usableBesideSmall takes the place of usable for the full picture's slots, if there is a small one. They then reach viewers through a
+	// waitlist, and some stand empty meanwhile. journal/small-picture-plan.md has the runs that it comes from.
+	usableBesideSmall = 0.85
 	// slowestLine is the least download of a slow line, as on a crowded mast.
 	slowestLine = 600 * unit.Kbps
 	// fastestSlowLine is the most.
@@ -20,6 +23,8 @@ type outcome struct {
 	room
 	// If there is a small picture, lit have either picture, and unlit have none for lack of upload.
 	lit, unlit float64
+	// smallSlots are those that all the upload would make.
+	smallSlots float64
 }
 
 // class is viewers who can reach the same relays.
@@ -41,7 +46,9 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 	strict := class{computers * c.Symmetric, phones * c.SymmetricPhones}
 	others := class{computers - strict.computers, phones - strict.phones}
 
+	used := usable
 	if r.small != 0 {
+		used, o.smallSlots = usableBesideSmall, all.onlySmall
 		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall)
 		litOthers := min(c.ableTo(r.small, others), usable*all.onlySmall-litStrict)
 		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
@@ -50,9 +57,9 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 		all.full = r.fullBeside(forStrict+litOthers*(1+tuning.Default.SmallSpare), all)
 	}
 	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
-	o.room = room{places: usable * all.full, wanted: wideStrict + wideOthers}
-	if usable*open.full < wideStrict {
-		o.places = min(o.places, wideOthers+usable*open.full)
+	o.room = room{places: used * all.full, wanted: wideStrict + wideOthers}
+	if used*open.full < wideStrict {
+		o.places = min(o.places, wideOthers+used*open.full)
 	}
 	return o
 }
