@@ -49,6 +49,8 @@ type listing struct {
 	wire.Door
 	addr, via  netip.AddrPort
 	at         unit.Instant
+	line       wire.Line
+	home       identity.Tag
 	calledAt   unit.Instant // when its introducer was last asked to call it back
 	squeeze    wire.Squeeze // that it last felt, at squeezedAt
 	squeezedAt unit.Instant
@@ -96,8 +98,8 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 	answer := &wire.Doors{Nonce: m.Nonce, Pass: d.passFor(from), Observed: from}
 	if wire.ScopeOf(from.Addr()) == wire.Public {
 		a := d.at(now, from)
-		answer.Doors, answer.Company = a.doorsFor(now, &m.Self, d.rand)
-		fresh := listing{Door: m.Self, addr: from, via: m.Via, at: now, proven: m.Pass == answer.Pass}
+		answer.Doors, answer.Company = a.doorsFor(now, m, d.rand)
+		fresh := listing{Door: m.Self, addr: from, via: m.Via, line: m.Line, home: m.Home, at: now, proven: m.Pass == answer.Pass}
 		if len(answer.Doors) == 0 || answer.Doors[0].Absent { // it will go outside now, and the next visitor must wait for it
 			fresh.Head.Merit |= wire.AsksOutside
 		}
@@ -204,54 +206,6 @@ func (a *address) oldest(match func(*listing) bool) (oldest *listing) {
 		}
 	}
 	return oldest
-}
-
-// doorsFor returns the best places that a visitor might move to, and whether it has any company that can feed others.
-// Each answer uses up a place, which spreads a crowd that comes at once.
-func (a *address) doorsFor(now unit.Instant, visitor *wire.Door, random *rand.Rand) (doors []wire.Door, company bool) {
-	var found []*listing
-	for i := range a.listings {
-		l := &a.listings[i]
-		if l.ID == visitor.ID || l.Head.Merit&wire.FeedsIndoors == 0 {
-			continue
-		}
-		company = company || l.Head.Tag != visitor.Head.Tag
-		if l.Absent = now.Sub(l.at) > tuning.PresentFor; attracts(&l.Door, visitor) && (l.Spare > 0 || l.Depth == 0) {
-			found = append(found, l)
-		}
-	}
-	random.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
-	slices.SortStableFunc(found, func(a, b *listing) int { return cmp.Or(a.remoteness()-b.remoteness(), compareDoors(&a.Door, &b.Door)) })
-	for _, l := range found {
-		// The address may have several buildings, so one tree does not fill the answer.
-		sameTree := len(doors) == wire.MaxDoors-1 && !slices.ContainsFunc(doors, func(d wire.Door) bool { return d.Head.Tag != l.Head.Tag })
-		if len(doors) < wire.MaxDoors && !sameTree {
-			doors = append(doors, l.Door)
-		}
-	}
-	if len(found) > 0 && found[0].Free > 0 && !found[0].Absent {
-		found[0].Free--
-	}
-	return doors, company
-}
-
-// remoteness puts first the screens that can give a place at once.
-func (l *listing) remoteness() int {
-	switch {
-	case l.Absent:
-		return 2
-	case l.Spare == 0:
-		return 1
-	}
-	return 0
-}
-
-// attracts reports whether a door is in a tree that the seeker wants a place in: its own, or a better one if it is a head.
-func attracts(door, seeker *wire.Door) bool {
-	if seeker.Depth > 0 {
-		return door.Head.Tag == seeker.Head.Tag
-	}
-	return outranks(door.Head, seeker.Head)
 }
 
 // onRing passes a card on within the sender's address. A screen that is absent is asked to come back, and gets the card when it is repeated.

@@ -24,6 +24,7 @@ type family struct {
 	asked   *neighbour // for a place, at askedAt
 	askedAt unit.Instant
 	path    []identity.Tag
+	home    identity.Tag // the head that the screen was below when it last lost its parent
 
 	children []*neighbour
 	account  *ledger.Account // nil until the first child
@@ -70,6 +71,7 @@ func (f *family) follow(parent *neighbour) {
 // leave makes the screen the head of its own subtree.
 func (f *family) leave(now unit.Instant) {
 	lost := f.parent.id
+	f.home = f.parent.said.Head.Tag
 	f.parent, f.path = nil, []identity.Tag{f.s.node.ID.Tag()}
 	f.s.orphaned(now, lost)
 }

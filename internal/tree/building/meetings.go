@@ -24,6 +24,8 @@ type meetings struct {
 	open    []*meeting
 	shunned []shunned
 	backoff unit.Backoff
+	// foreign are the heads of the trees to which no path has opened. Visits share the slice.
+	foreign []identity.Tag
 	// failed counts the screens in a row that answered through the directory, and to which no path opened.
 	failed int
 	// refuted also counts those to which a path should have opened by now.
@@ -33,7 +35,8 @@ type meetings struct {
 type meeting struct {
 	peer   identity.ID
 	by     directory
-	absent bool // as the directory listed the peer
+	head   identity.Tag // of the peer's tree
+	absent bool         // as the directory listed the peer
 	began  unit.Instant
 	sentAt unit.Instant // zero while this end's card is owed
 	// offer is the card of a peer that has called. It is nil if this end has.
@@ -53,14 +56,19 @@ func (ms *meetings) with(peer identity.ID, called bool) *meeting {
 	return nil
 }
 
-// hopeful counts this end's calls that are not yet overdue.
-func (ms *meetings) hopeful(now unit.Instant) (count int) {
+// mayCall reports whether the screen has room for one more call. It calls two screens of one tree, in case one has gone, and one of each further tree.
+func (ms *meetings) mayCall(now unit.Instant, door *wire.Door) bool {
+	all, sameTree := 0, 0
 	for _, m := range ms.open {
-		if m.offer == nil && !ms.overdue(now, m) {
-			count++
+		if m.offer != nil || ms.overdue(now, m) {
+			continue
+		}
+		all++
+		if m.head == door.Head.Tag {
+			sameTree++
 		}
 	}
-	return count
+	return all < callsAtOnce || sameTree == 0 && all < wire.MaxDoors && (ms.s.search.apart || door.Head.Screens >= tuning.ScreensPerDoor && door.Head.Merit.Picture() != 0)
 }
 
 func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
@@ -70,7 +78,7 @@ func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
 // call starts to meet a screen that the directory has named.
 func (ms *meetings) call(now unit.Instant, door *wire.Door) {
 	if ms.with(door.ID, false) == nil && len(ms.open) < maxMeetings {
-		ms.open = append(ms.open, &meeting{peer: door.ID, absent: door.Absent, by: ms.s.visits.current(), began: now})
+		ms.open = append(ms.open, &meeting{peer: door.ID, head: door.Head.Tag, absent: door.Absent, by: ms.s.visits.current(), began: now})
 	}
 }
 
@@ -95,6 +103,7 @@ func (ms *meetings) advance(now unit.Instant) unit.Instant {
 	for _, m := range ms.open {
 		if m.answeredAt != 0 && now.Sub(m.answeredAt) > tuning.PathOpensIn {
 			ms.refuted++
+			ms.markForeign(m.head)
 		}
 	}
 	if len(ms.open) == 0 {
@@ -110,6 +119,7 @@ func (ms *meetings) step(now unit.Instant, m *meeting) (over bool) {
 		return expired || ms.send(now, m, s.lan.Answer(m.peer, m.offer))
 	case s.heardFrom(m.peer):
 		ms.backoff, ms.failed = 0, 0
+		ms.foreign = slices.DeleteFunc(slices.Clone(ms.foreign), func(head identity.Tag) bool { return head == m.head })
 		return true
 	case expired:
 		ms.giveUp(now, m)
@@ -120,6 +130,12 @@ func (ms *meetings) step(now unit.Instant, m *meeting) (over bool) {
 		ms.send(now, m, s.lan.Offer(m.peer))
 	}
 	return false
+}
+
+func (ms *meetings) markForeign(head identity.Tag) {
+	if !slices.Contains(ms.foreign, head) && head != ms.s.head().Tag {
+		ms.foreign = bounded.Push(slices.Clone(ms.foreign), head, wire.MaxForeign)
+	}
 }
 
 // send reports whether the card was ready.

@@ -13,6 +13,9 @@ import (
 // callsAtOnce is how many screens a seeker calls together. After a mass failure, some of those that are listed have gone.
 const callsAtOnce = 2
 
+// mostFailures is how many lone screens one calls in vain before it takes them all for strangers.
+const mostFailures = 12
+
 // visitsBeforeGoing is how many of a new screen's visits go unanswered before it takes a place outside.
 const visitsBeforeGoing = 4
 
@@ -116,7 +119,7 @@ func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
 func (s *Screen) callDoors(now unit.Instant) {
 	for i := range s.search.doors {
 		d := &s.search.doors[i]
-		if s.meetings.hopeful(now) < callsAtOnce && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) && s.worthCalling(d) {
+		if s.meetings.mayCall(now, d) && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) && s.worthCalling(d) {
 			s.meetings.call(now, d)
 		}
 	}
@@ -124,7 +127,10 @@ func (s *Screen) callDoors(now unit.Instant) {
 
 // worthCalling spares strangers each other's calls. A screen that has failed to reach several tries only real buildings.
 func (s *Screen) worthCalling(d *wire.Door) bool {
-	return d.Head.Screens > 1 || s.meetings.failed < wire.MaxDoors && !(d.Unreached && (d.Absent || s.meetings.failed > 0))
+	if slices.Contains(s.meetings.foreign, d.Head.Tag) && s.meetings.failed > wire.MaxDoors {
+		return false
+	}
+	return d.Head.Screens > 1 || s.meetings.failed < mostFailures && !(d.Unreached && d.Absent)
 }
 
 func (s *Screen) mayBeThere(now unit.Instant, d *wire.Door) bool {
@@ -133,7 +139,7 @@ func (s *Screen) mayBeThere(now unit.Instant, d *wire.Door) bool {
 
 // inBuilding reports whether the screen has good reason to expect a place indoors.
 func (s *Screen) inBuilding() bool {
-	return s.metAt != 0 || !s.search.apart && slices.ContainsFunc(s.search.doors, func(d wire.Door) bool { return !d.Absent })
+	return s.metAt != 0 || !s.search.apart && s.meetings.refuted == 0 && slices.ContainsFunc(s.search.doors, func(d wire.Door) bool { return !d.Absent })
 }
 
 // hopeless reports whether the screen should stop waiting for its neighbours.
@@ -155,7 +161,7 @@ func (s *Screen) hopeless(now unit.Instant) bool {
 		return now.Sub(q.asked) > longest
 	case q.heard == 0: // a line that took long to bring the screen's address may be full of other new screens
 		return now.Sub(q.asked) > max(v.answerTime(now)*visitsBeforeGoing, min(2*q.asked.Sub(q.began), longest))
-	case now.Sub(q.heard) > longest || s.metAt == 0 && s.meetings.refuted >= min(len(q.doors), callsAtOnce):
+	case now.Sub(q.heard) > longest:
 		return true
 	}
 	return !slices.ContainsFunc(q.doors, func(d wire.Door) bool { return s.worthWaitingFor(now, &d) })
@@ -168,6 +174,6 @@ func (s *Screen) worthWaitingFor(now unit.Instant, d *wire.Door) bool {
 	}
 	call := s.meetings.with(d.ID, false)
 	dead := !s.search.lost.IsZero() && call != nil && call.answeredAt == 0 && s.meetings.overdue(now, call)
-	likely := s.inBuilding() || d.Head.Screens >= 2*tuning.ScreensPerDoor
-	return likely && !d.Absent && !dead && attracts(d, new(s.door())) && s.mayBeThere(now, d)
+	likely := s.inBuilding() || d.Head.Screens >= tuning.ScreensPerDoor
+	return likely && !d.Absent && !dead && !slices.Contains(s.meetings.foreign, d.Head.Tag) && attracts(d, new(s.door())) && s.mayBeThere(now, d)
 }

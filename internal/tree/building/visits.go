@@ -196,7 +196,10 @@ func (v *visits) advance(now unit.Instant) unit.Instant {
 	v.nonce, v.told, v.sentAt = cmp.Or(v.nonce, s.rand.Uint32()), v.listing(), now
 	v.misses++
 	for _, d := range v.ranked[:v.reach] {
-		s.send(now, d.addr, &wire.Indoors{Visit: &wire.Visit{Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer, Squeeze: s.crowding.felt}})
+		s.send(now, d.addr, &wire.Indoors{Visit: &wire.Visit{
+			Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer,
+			Squeeze: s.crowding.felt, Line: s.node.Line, Home: s.family.home, Foreign: s.meetings.foreign,
+		}})
 	}
 	return v.due(now)
 }
