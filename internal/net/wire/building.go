@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 )
 
@@ -175,6 +176,10 @@ type Hello struct {
 	Flowing  [2]bool        // by picture
 	Sound    bool           // a picture reaches the sender in good time
 	SlowLine bool           // the head has found the line too slow for the full picture
+	Downlink unit.Rate      // what the head has found the line to carry, or zero if it has not been full
+
+	// Keeps says that the sender wants to stay in touch, because the receiver is its parent's heir.
+	Keeps bool
 
 	// The sender is the receiver's child, or would like to be.
 	Asks      bool
@@ -184,16 +189,16 @@ type Hello struct {
 
 	// The sender is the receiver's parent.
 	Grants bool
-	Move   bool    // the child should look for another place
-	Heir   bool    // the child goes outside if this head fails
-	Doors  uint8   // how many screens of the child's subtree should keep themselves listed
-	Best   Vacancy // in the whole tree
+	Move   bool        // the child should look for another place
+	Heir   identity.ID // the child that goes outside if this head fails, or zero
+	Doors  uint8       // how many screens of the child's subtree should keep themselves listed
+	Best   Vacancy     // in the whole tree
 }
 
 func (m *Hello) code(c *coder) {
 	m.Door.code(c)
 	list(c, &m.Path, MaxIndoorDepth+1, func(tag *identity.Tag, c *coder) { u32(c, tag) })
-	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.SlowLine, &m.Asks, &m.Grants, &m.Move, &m.Heir} {
+	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.SlowLine, &m.Keeps, &m.Asks, &m.Grants, &m.Move} {
 		c.flag(flag)
 	}
 	u16(c, &m.Size)
@@ -201,4 +206,6 @@ func (m *Hello) code(c *coder) {
 	u8(c, &m.BestBelow)
 	u8(c, &m.Doors)
 	u8(c, &m.Best)
+	c.id(&m.Heir)
+	c.rate(&m.Downlink)
 }

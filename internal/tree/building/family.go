@@ -62,7 +62,8 @@ func (f *family) onHello(now unit.Instant, n *neighbour) {
 }
 
 func (f *family) follow(parent *neighbour) {
-	f.parent, f.s.heir = parent, parent.said.Heir
+	f.parent, f.s.heir = parent, parent.said.Heir == f.s.node.ID
+	f.s.downlink = parent.said.Downlink
 	if !slices.Equal(f.path[:len(f.path)-1], parent.said.Path) {
 		f.path = append(slices.Clip(parent.said.Path), f.s.node.ID.Tag())
 	}
@@ -147,13 +148,21 @@ func (f *family) nameHeir() {
 	if f.parent != nil || f.heir != nil && f.heir.said.BestBelow == noVacancy {
 		f.heir = nil
 	}
-	if f.parent != nil || f.heir != nil || len(f.children) == 0 {
+	if f.parent != nil || f.s.seeking() || f.heir != nil || len(f.children) == 0 {
 		return
 	}
 	best := slices.MaxFunc(f.children, func(a, b *neighbour) int { return cmp.Compare(a.said.Spare, b.said.Spare) })
 	if best.said.Spare > 0 {
 		f.heir = best
 	}
+}
+
+// parentsHeir returns the sibling that would replace the head, or zero.
+func (f *family) parentsHeir() identity.ID {
+	if f.parent == nil || f.s.heir {
+		return identity.ID{}
+	}
+	return f.parent.said.Heir
 }
 
 // shareDoors decides who keeps itself listed: a few screens, where the best places are. So a building's traffic with the directory does not grow with its size.
@@ -180,7 +189,7 @@ func (f *family) shareDoors(hasBest bool) {
 // hello returns what the screen tells every neighbour.
 func (f *family) hello() wire.Hello {
 	s := f.s
-	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), SlowLine: s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
+	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
 	for picture := range s.feeds {
 		m.Flowing[picture] = s.feeds[picture].Flowing
 	}
@@ -191,9 +200,12 @@ func (f *family) hello() wire.Hello {
 }
 
 func (f *family) helloTo(n *neighbour, m wire.Hello) wire.Hello {
-	m.Greets, m.Asks = n.said == nil, n == f.parent || n == f.asked
+	m.Greets, m.Keeps, m.Asks = n.said == nil, n.id == f.parentsHeir(), n == f.parent || n == f.asked
 	if n.lease != nil {
-		m.Grants, m.Move, m.Heir, m.Doors = true, n.lease.MustGo() && n != f.heir, n == f.heir, f.doors[n]
+		m.Grants, m.Move, m.Doors = true, n.lease.MustGo() && n != f.heir, f.doors[n]
+	}
+	if n.lease != nil && f.heir != nil {
+		m.Heir = f.heir.id
 	}
 	return m
 }

@@ -45,6 +45,8 @@ type Reception struct {
 	Fitted   bool        // it has come fast enough for a while
 	SlowLine bool        // the line has proved too slow for it
 	HasSmall bool        // the broadcast has a small picture
+	// Downlink is what the line has carried when it was full, or zero.
+	Downlink unit.Rate
 	// Introducer is an open peer that can reach the screen, or zero.
 	Introducer netip.AddrPort
 }
@@ -70,6 +72,8 @@ type Guide struct {
 	Barred bool
 	// SlowLine says that the head has found the line too slow for the full picture.
 	SlowLine bool
+	// Downlink is the same as in a Reception, from whichever screen was last the head.
+	Downlink unit.Rate
 	// Heir says that it should keep a standby outside.
 	Heir bool
 }
@@ -98,6 +102,7 @@ type Screen struct {
 	merit      wire.Merit
 	places     int
 	introducer netip.AddrPort
+	downlink   unit.Rate // or from the parent
 
 	visits     visits
 	meetings   meetings
@@ -257,6 +262,9 @@ func (s *Screen) read(now unit.Instant, picture chunk.Picture) {
 			s.merit |= wire.RelaysOutside
 		}
 	}
+	if f.Downlink != 0 && picture == chunk.Full && !f.Indoors && s.family.parent == nil {
+		s.downlink = f.Downlink
+	}
 	if f.Introducer.IsValid() {
 		s.introducer = f.Introducer
 	}
@@ -315,12 +323,12 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	parent := s.family.parent
 	if parent == nil {
 		barred, housed := s.crowding.shares[picture].barred, s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
-		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred}
+		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred, Downlink: s.downlink}
 	}
 	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
 	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
 	stay := !s.watch.outing && !byItself
-	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
+	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
 		g.Feeder = parent.id
 	}

@@ -90,6 +90,7 @@ func (s *Screen) seek(now unit.Instant) {
 		f.asked.refusedAt, f.asked = now, nil
 	}
 	if f.parent != nil && q.began == 0 {
+		s.meetHeir(now)
 		return
 	}
 	if f.asked == nil {
@@ -100,6 +101,17 @@ func (s *Screen) seek(now unit.Instant) {
 	}
 	if q.began != 0 && f.asked == nil && s.hopeless(now) {
 		q.began, q.nextAt = 0, now.Add(unit.Jitter(s.rand, 4*tuning.ImproveEvery))
+	}
+}
+
+// meetHeir makes a path to the head's heir in good time. When the head has failed, the line is too busy for the cards.
+func (s *Screen) meetHeir(now unit.Instant) {
+	switch heir := s.family.parentsHeir(); {
+	case heir.IsZero() || s.heardFrom(heir) || s.meetings.shuns(now, heir):
+	case s.visits.present(now):
+		s.meetings.call(now, &wire.Door{ID: heir, Head: s.head()})
+	default:
+		s.visits.called = true
 	}
 }
 

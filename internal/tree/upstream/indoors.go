@@ -39,6 +39,9 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,
 		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
 	}
+	if u.downlink.fullAt != 0 {
+		r.Downlink = u.downlink.most()
+	}
 	if l != nil {
 		r.Introducer = u.node.Conns.Contact(u.assistant.link.conn(), l.Conn, u.standby.link.conn()).Via
 	}
@@ -63,6 +66,9 @@ func (in *indoors) advance(now unit.Instant) {
 		in.keepOffLine(now)
 	case was.Pause && !in.Pause:
 		u.finder.retryAt, u.asker.rescueAt = now, now
+		if in.Downlink != 0 && !u.node.Small() { // or its first parent outside would flood the line with the backlog
+			u.downlink = downlink{fullAt: now, rate: in.Downlink, since: now}
+		}
 	case !in.Pause && !in.Member && l != nil && in.fed:
 		u.finder.onLeave(now, l, &wire.Leave{Search: true})
 	}
