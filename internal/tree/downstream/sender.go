@@ -38,6 +38,9 @@ type sender struct {
 // pulseTogether is the share of the time between pulses by which one may be early, so that one look at the children serves many.
 const pulseTogether = 16
 
+// smallCatchUp is the spare upload, as a share of the small picture's rate, that clears a joiner's first second of backlog within four.
+const smallCatchUp = 0.25
+
 // start chooses where a new child's stream begins, and its handicap.
 func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
@@ -59,6 +62,9 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	case mayRelay && m.Played != 0 && store.Head() != 0 && store.Tip().Seq-m.Played <= tuning.ResumeWithin:
 		// It has just restarted. If other relays have too, their orphans can get the seconds that they missed only by way of them.
 		ch.out.Start(now, store.Since(store.Tip().Time.Add(-tuning.ResumeBack)))
+	case n.Small() && store.Head() != 0 && (spare >= n.Rate.Times(smallCatchUp) || !mayRelay):
+		// It starts on the newest chunk even if that is whole already. The next one could take 1.7 s.
+		ch.out.Start(now, store.Since(store.Tip().Time.Add(-time.Second)))
 	case tightJoin && browser && s.alone(now, ch) && s.catchesUp(spare, tuning.YoungChunk, tuning.BrowserCatchUp):
 		ch.out.Start(now, store.LiveStart(tuning.YoungChunk))
 	case store.Head() == 0, tightJoin && mayRelay && !s.catchesUp(spare, 0, tuning.JoinerCatchUp):

@@ -34,7 +34,8 @@ type Viewer struct {
 	choice   choice
 	viewer   *tree.Viewer // the small node, or the last one
 	lookedAt unit.Instant
-	neededAt unit.Instant // when there was last a reason to be in the small tree
+	saw      playout.State // the full picture's, then
+	neededAt unit.Instant  // when there was last a reason to be in the small tree
 }
 
 // NewViewer returns a viewer that starts to join the full picture's tree at its first Advance. env takes that picture.
@@ -74,8 +75,9 @@ func (v *Viewer) Played() uint64 { return v.screen.shown }
 // Advance implements tree.Node.
 func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	next := v.Full.Advance(now)
-	if now.Sub(v.lookedAt) >= tuning.QuickRound && v.cfg.Small != nil && !v.quitting {
-		v.lookedAt = now
+	due := now.Sub(v.lookedAt) >= tuning.QuickRound || v.screen.fullState != v.saw
+	if due && v.cfg.Small != nil && !v.quitting {
+		v.lookedAt, v.saw = now, v.screen.fullState
 		v.choose(now)
 		v.joinOrLeave(now)
 	}
