@@ -65,7 +65,7 @@ const (
 	// SeekPerScreen is added to that for each screen at the address, because a crowd that comes at once takes longer to seat.
 	SeekPerScreen = 40 * time.Millisecond
 	// CheatedAfter is how long a parent that says it has the stream may fail to deliver it.
-	CheatedAfter = 1500 * time.Millisecond
+	CheatedAfter = time.Second
 	// MeritLasts is how long a head keeps its claim after its feed has stopped. An ordinary repair is over by then.
 	MeritLasts = 3 * time.Second
 	// HeirPatience is how long an heir lacks a picture before it tries outside itself.

@@ -171,12 +171,13 @@ type Vacancy uint8
 // Hello goes between two screens over their local path, twice a second and whenever it has news.
 type Hello struct {
 	Door
-	Path     []identity.Tag // from the head down to the sender
-	Greets   bool           // the sender has yet to hear from the receiver
-	Flowing  [2]bool        // by picture
-	Sound    bool           // a picture reaches the sender in good time
-	SlowLine bool           // the head has found the line too slow for the full picture
-	Downlink unit.Rate      // what the head has found the line to carry, or zero if it has not been full
+	Path     []identity.Tag  // from the head down to the sender
+	Greets   bool            // the sender has yet to hear from the receiver
+	Flowing  [2]bool         // by picture
+	Tips     [2]unit.Instant // by picture: when the newest slice that the sender has was signed
+	Sound    bool            // a picture reaches the sender in good time
+	SlowLine bool            // the head has found the line too slow for the full picture
+	Downlink unit.Rate       // what the head has found the line to carry, or zero if it has not been full
 
 	// Keeps says that the sender wants to stay in touch, because the receiver is its parent's heir.
 	Keeps bool
@@ -207,5 +208,7 @@ func (m *Hello) code(c *coder) {
 	u8(c, &m.Doors)
 	u8(c, &m.Best)
 	c.id(&m.Heir)
+	u64(c, &m.Tips[0])
+	u64(c, &m.Tips[1])
 	c.rate(&m.Downlink)
 }

@@ -191,7 +191,7 @@ func (f *family) hello() wire.Hello {
 	s := f.s
 	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
 	for picture := range s.feeds {
-		m.Flowing[picture] = s.feeds[picture].Flowing
+		m.Flowing[picture], m.Tips[picture] = s.feeds[picture].Flowing, s.feeds[picture].Tip
 	}
 	if f.parent != nil {
 		m.Best, m.SlowLine = f.parent.said.Best, f.parent.said.SlowLine

@@ -30,21 +30,22 @@ const lookEvery = 50 * time.Millisecond
 
 // Reception is how one picture is reaching a screen.
 type Reception struct {
-	Wanted   bool        // the screen has the picture or is trying to get it
-	Parent   identity.ID // zero if none
-	Indoors  bool        // the parent is
-	Flowing  bool        // the screen could pass the picture on
-	Healthy  bool        // the parent keeps up, or is catching up
-	Silent   bool        // nothing comes from the parent
-	Relays   bool        // the screen has children outside
-	Strained bool        // the picture comes through a queue, or with heavy loss
-	Choked   bool        // it comes too slowly as well
-	Busy     bool        // the screen's own processor holds it up
-	Forged   int         // slices that have failed verification so far
-	Late     bool        // it trails the origin by more than it should
-	Fitted   bool        // it has come fast enough for a while
-	SlowLine bool        // the line has proved too slow for it
-	HasSmall bool        // the broadcast has a small picture
+	Wanted   bool         // the screen has the picture or is trying to get it
+	Parent   identity.ID  // zero if none
+	Indoors  bool         // the parent is
+	Flowing  bool         // the screen could pass the picture on
+	Healthy  bool         // the parent keeps up, or is catching up
+	Silent   bool         // nothing comes from the parent
+	Relays   bool         // the screen has children outside
+	Strained bool         // the picture comes through a queue, or with heavy loss
+	Choked   bool         // it comes too slowly as well
+	Busy     bool         // the screen's own processor holds it up
+	Forged   int          // slices that have failed verification so far
+	Late     bool         // it trails the origin by more than it should
+	Fitted   bool         // it has come fast enough for a while
+	SlowLine bool         // the line has proved too slow for it
+	HasSmall bool         // the broadcast has a small picture
+	Tip      unit.Instant // when the newest slice was signed, or zero
 	// Downlink is what the line has carried when it was full, or zero.
 	Downlink unit.Rate
 	// Introducer is an open peer that can reach the screen, or zero.

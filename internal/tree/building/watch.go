@@ -39,7 +39,7 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	for picture := range s.feeds {
 		f := &s.feeds[picture]
 		silent = silent || f.Silent && f.Parent == parent.id
-		owed = owed || f.Wanted && !f.Healthy && !f.Busy && parent.said.Flowing[picture] && parent.said.Sound
+		owed = owed || f.Wanted && !f.Healthy && !f.Busy && parent.said.Flowing[picture] && parent.said.Tips[picture].Sub(f.Tip) > tuning.CloseEnough
 		if f.Wanted && parent.said.Flowing[picture] {
 			break // the small picture does not matter beside the full one
 		}

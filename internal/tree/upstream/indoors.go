@@ -39,6 +39,9 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,
 		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
 	}
+	if tip := u.node.Store.Tip(); tip != nil {
+		r.Tip = tip.Time
+	}
 	if u.downlink.fullAt != 0 {
 		r.Downlink = u.downlink.most()
 	}
