@@ -35,6 +35,7 @@ export function showQuality(showing) {
   show({ quality: !!showing && (showing.small_offered || showing.saves_data) && showing.state !== "ended" });
   if (!showing) return;
   setAttribute(button, "aria-pressed", String(showing.saves_data));
+  setAttribute(find("quality", HTMLElement), "data-picture", showing.picture);
   write({ "quality-notice": performance.now() - refusal.atMs < REFUSAL_MS ? refusal.text : notice(showing) });
 }
 
