@@ -55,6 +55,7 @@ describes the product as it is today.
 ## The tree
 
 - [The small picture's tree](small-picture.md)
+- [When a viewer changes picture](changing-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)

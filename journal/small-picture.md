@@ -21,8 +21,7 @@ So far only the simulator and one test on real sockets turn it on. No command do
 | Where do the drivers differ? | Nowhere. Package `pictures` makes one `tree.Node` of the two, and the program, the tab and the simulator each drive that. | |
 
 **The small picture runs about a second behind.** It is encoded after the full chunk has ended, in 0.4 s, and signed over 0.7 s so that relays do not see a burst.
-A viewer that moves up would so skip a second. Its first full chunks therefore wait, for at most 2.5 s, until the small picture has reached them.
-A viewer that moves down must wait for that second, unless its player holds it already.
+[When a viewer changes picture](changing-picture.md) says how that second is covered.
 
 **A missing full chunk is still a gap.** The full picture's records are passed on whole. The small picture's are passed on only for numbers that the full one has not reached.
 
@@ -67,6 +66,5 @@ Both have one cure, which is not built: the queue must not ask the origin, and a
 ## What is left
 
 - The two nodes must share one ledger, one pacer and one knowledge of the NAT. Today the small node's share is not strictly inside `--max-upload`, and the simulator's rules of the slots and its misbehaving peers see only the full tree.
-- A viewer turns to the small picture when it is queued or 8 s behind. One that loses its place should not wait that long. The change down has not been timed.
 - A viewer in both trees is counted in both, and the console shows only the full one's count.
 - The origin must feed package `small` to the root, and the pages, players and gateways must take the second picture.
