@@ -8,6 +8,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 )
 
@@ -19,6 +20,7 @@ func withoutOffAir(items []catalogue.Item, decided offair.Stretches, missed []of
 		return items
 	}
 	stretches, clocks := stretchesByClock(items, decided), chain.ClocksOf(chunksAmong(items))
+	var before chain.Place
 	return slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
 			return false
@@ -26,15 +28,26 @@ func withoutOffAir(items []catalogue.Item, decided offair.Stretches, missed []of
 		at := it.Place()
 		clock, _ := strconv.ParseUint(at.Run, 16, 64)
 		named := slices.ContainsFunc(missed, func(m offair.Missed) bool { return m.Has(clock, at.Moment) })
-		unaware := slices.ContainsFunc(decided, func(off offair.Stretch) bool { return begunUnaware(at, off, clocks) })
-		return named || unaware || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
+		length := lengthAfter(before, at)
+		before = at
+		// An origin that is told of the end drops the chunk in which it falls.
+		untold := slices.ContainsFunc(missed, func(m offair.Missed) bool {
+			return m.IsUntold() && chunk.SameOrigin(at.Seq, m.Last) && madeUnaware(at, length, m.Stretch, clocks)
+		})
+		unaware := slices.ContainsFunc(decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, clocks) })
+		return named || untold || unaware || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
 	})
 }
 
-// begunUnaware reports whether a chunk was begun during a stretch that its origin had not heard of.
-func begunUnaware(at chain.Place, off offair.Stretch, clocks chain.Clocks) bool {
+// lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.
+func lengthAfter(before, at chain.Place) time.Duration {
+	return time.Second * time.Duration(at.Count) / time.Duration(max(before.Count, at.Count, 1))
+}
+
+// madeUnaware reports whether a chunk, or the given span after its start, was made during a stretch that its origin had not heard of.
+func madeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) bool {
 	ahead, compared := clocks.Ahead(at, off.Clock)
-	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.From
+	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.From
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

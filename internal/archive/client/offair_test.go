@@ -10,6 +10,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 	"umbra/internal/tree/decision"
 	"umbra/lab/knownbug"
 )
@@ -67,6 +68,34 @@ func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
 		got, err := listOffAir(t, watched, decision.Set{}.WithEndOn(9, showSecond(21), true).WithEndOn(9, showSecond(24), false), catalogue.Filter{From: int64(showSecond(20))})
 		if err != nil || !slices.Equal(got, c.want) {
 			t.Errorf("%s, it lists %v (%v), want %v", name, got, err, c.want)
+		}
+	}
+}
+
+func TestListsLeaveOutTheChunkInWhichAnEndFellAtAnOriginThatWasNotTold(t *testing.T) {
+	ended := decision.Set{}.WithEndOn(9, showSecond(21)+5e8, true)
+	untold := func(epoch uint32) decision.Set {
+		return ended.WithMissed(showSecond(30), ended.OffAir()[0], ended.OffAir()[0], chunk.Number(epoch, 0))
+	}
+	for name, c := range map[string]struct {
+		decided  decision.Set
+		pictures uint8
+		listed   int
+	}{
+		"it was not told":               {untold(1), 30, 1},
+		"the chunk was over by then":    {untold(1), 10, 2},
+		"it made the end itself":        {untold(2), 30, 2},
+		"the two origins were in touch": {ended, 30, 2},
+	} {
+		var watched signedEntries
+		for i, count := range []uint8{30, c.pictures} {
+			e := chunkDeposit(9, chunk.Number(1, uint32(20+i)), uint64(20+i))
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{}.Link(), Pictures: media.Pictures{Count: count}}
+			watched = append(watched, e)
+		}
+		got, err := listOffAir(t, watched, c.decided, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got) != c.listed {
+			t.Errorf("if %s, it lists %v (%v)", name, got, err)
 		}
 	}
 }

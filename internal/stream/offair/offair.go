@@ -40,6 +40,7 @@ func (all Stretches) Touch(made unit.Instant, span time.Duration) bool {
 }
 
 // Missed is a stretch that an origin heard of only when it had signed its chunks up to Last.
+// If the place in Last is zero, it is the other origin's word that the one with such numbers could not be told.
 type Missed struct {
 	Stretch
 	Last uint64
@@ -49,3 +50,6 @@ type Missed struct {
 func (m Missed) Has(clock uint64, at chunk.Moment) bool {
 	return clock == m.Clock && at.Seq <= m.Last && chunk.SameOrigin(at.Seq, m.Last) && m.Touches(at.Time, time.Second)
 }
+
+// IsUntold reports whether it names no chunks, but only an origin that could not be told.
+func (m Missed) IsUntold() bool { return chunk.PlaceOf(m.Last) == 0 }

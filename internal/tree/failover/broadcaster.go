@@ -313,6 +313,7 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 		if now >= b.Feed.heldUntil {
 			b.Feed.releaseHeld(now)
 		}
+		b.noteUntold(now)
 		if b.viewer != nil {
 			b.setSlots(now)
 			b.readNotes(now)

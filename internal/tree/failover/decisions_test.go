@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
@@ -71,6 +72,19 @@ func TestAnOriginNamesWhatItMadeOffAirBeforeItsRestarts(t *testing.T) {
 	b.hearOf(want.On(7, time.Hour), time.Hour)
 	if named := b.cfg.Decisions.Missed(); !slices.Contains(named, want) {
 		t.Errorf("it names %v, want %v", named, want)
+	}
+}
+
+func TestAnOriginRecordsOnceThatTheOtherCouldNotBeToldOfAnEnd(t *testing.T) {
+	b := newLoneBackup()
+	b.takeOver(b.now, OriginSilent)
+	b.SetEnded(b.now, true)
+	b.Advance(b.now)
+	recorded := b.cfg.Decisions
+	b.Advance(b.now + 1e8)
+	named := recorded.Missed()
+	if len(named) != 1 || !named[0].IsUntold() || !chunk.SameOrigin(named[0].Last, chunk.Number(1, 1)) || b.cfg.Decisions.Digest() != recorded.Digest() {
+		t.Errorf("it has decided %v", b.cfg.Decisions.All())
 	}
 }
 

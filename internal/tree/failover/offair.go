@@ -21,6 +21,7 @@ type lateWord struct {
 	leads      map[uint64]time.Duration
 	released   chunk.Header // the last chunk that this process gave to viewers
 	releasedAt unit.Instant // on that chunk's clock
+	untoldEnd  unit.Instant // the last end of which the other origin could not be told
 	startedAt  unit.Instant // in the machine's time
 }
 
@@ -111,6 +112,22 @@ func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.
 	return set
 }
 
+// noteUntold records that an end which was made here has not reached the other origin. That one may never hear of it, and so never name its chunks.
+func (b *Broadcaster) noteUntold(now unit.Instant) {
+	set := b.cfg.Decisions
+	if !b.ending.untold || b.partner.present(now) || b.late.untoldEnd == b.record.KnownEnd {
+		return
+	}
+	b.late.untoldEnd = b.record.KnownEnd
+	othersEpoch := uint32(2)
+	if b.cfg.Backup {
+		othersEpoch = 1
+	}
+	if stretches := set.OffAir(); len(stretches) > 0 && stretches[0].To == unit.Never {
+		b.adopt(set.WithMissed(now, stretches[0], stretches[0], chunk.Number(othersEpoch, 0)))
+	}
+}
+
 // tellArchive gives OnOffAir some stretches, and all that origins have missed of them.
 func (b *Broadcaster) tellArchive(stretches offair.Stretches) {
 	if b.cfg.OnOffAir == nil {
@@ -133,7 +150,7 @@ func (b *Broadcaster) tellArchive(stretches offair.Stretches) {
 // refused returns what viewers must not play, of the chunks that are new enough for that. It is nil if there are none.
 func (b *Broadcaster) refused() (refused *offair.Missed) {
 	for _, m := range b.cfg.Decisions.Missed() {
-		if m.Clock == b.clock.run && m.To > b.clock.last.Add(-playout.MaxLag) && (refused == nil || m.Last > refused.Last) {
+		if !m.IsUntold() && m.Clock == b.clock.run && m.To > b.clock.last.Add(-playout.MaxLag) && (refused == nil || m.Last > refused.Last) {
 			refused = &m
 		}
 	}
