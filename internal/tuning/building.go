@@ -46,6 +46,8 @@ const (
 	UsualMeeting = 350 * time.Millisecond
 	// PathOpensIn is how long after the answer a screen goes on waiting for a local path. Real ones took 0.05 to 0.5 s.
 	PathOpensIn = 600 * time.Millisecond
+	// SlowestPath is the same towards a known building. Firefox can take a second longer to find Chromium.
+	SlowestPath = 1500 * time.Millisecond
 	// FirstShun is how long a screen leaves alone a neighbour that it could not reach. Each further failure adds to that.
 	FirstShun = 5 * time.Second
 	// LastShun bounds that time, which soon applies among strangers behind a carrier's address.

@@ -54,7 +54,7 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab", "crowd-small", "origin-sags", "schools"}
+var targets = []string{"crowd", "crowd-lab", "crowd-small", "origin-sags"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte

@@ -11,6 +11,9 @@ import (
 	"umbra/internal/tuning"
 )
 
+// mostOnHearsay bounds the screens in trouble that a directory is believed about, and so how long a lie keeps a screen waiting.
+const mostOnHearsay = 20
+
 // crowding shares a line among screens that cannot reach each other. Each that finds the line full gives its picture up for a random time:
 // first those with the full picture, then those that have just come, and last those that have long had the small one.
 // It does so only where the directory says that many at the address feel the same, so a stranger's slow line costs nobody else anything.
@@ -43,7 +46,7 @@ func (s *Screen) hearOfCrowding(now unit.Instant, m *wire.Doors) {
 	if m.Squeeze == wire.NoSqueeze {
 		return
 	}
-	c.squeezed = int(m.Squeezed)
+	c.squeezed = min(int(m.Squeezed), mostOnHearsay)
 	if m.Squeeze == wire.AllSqueezed && c.sureUntil[chunk.Full] == 0 && s.seeking() && s.metAt == 0 {
 		s.bar(now, chunk.Small, c.squeezed)
 	}

@@ -64,7 +64,8 @@ func (a *address) doorsFor(now unit.Instant, visit *wire.Visit, random *rand.Ran
 	for _, c := range found[:min(len(found), wire.MaxDoors)] {
 		doors = append(doors, c.Door)
 	}
-	if first := found[0]; first.Free > 0 && !first.Absent {
+	seeks := visit.Self.Depth == 0 && visit.Self.Head.Merit&wire.AsksOutside == 0
+	if first := found[0]; seeks && first.Free > 0 && !first.Absent {
 		first.Free--
 	}
 	return doors, company

@@ -3,6 +3,7 @@ package building
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
@@ -35,13 +36,20 @@ type meetings struct {
 type meeting struct {
 	peer   identity.ID
 	by     directory
-	head   identity.Tag // of the peer's tree
-	absent bool         // as the directory listed the peer
+	door   wire.Door // as the directory listed a peer that this end calls
 	began  unit.Instant
 	sentAt unit.Instant // zero while this end's card is owed
 	// offer is the card of a peer that has called. It is nil if this end has.
 	offer      wire.Card
 	answeredAt unit.Instant // when the peer first answered this end's call, or zero
+}
+
+// patience is short with a lone screen, which is as likely to be a stranger's.
+func (m *meeting) patience() time.Duration {
+	if m.door.Head.Screens > 1 {
+		return tuning.SlowestPath
+	}
+	return tuning.PathOpensIn
 }
 
 type shunned struct {
@@ -64,7 +72,7 @@ func (ms *meetings) mayCall(now unit.Instant, door *wire.Door) bool {
 			continue
 		}
 		all++
-		if m.head == door.Head.Tag {
+		if m.door.Head.Tag == door.Head.Tag {
 			sameTree++
 		}
 	}
@@ -78,7 +86,7 @@ func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
 // call starts to meet a screen that the directory has named.
 func (ms *meetings) call(now unit.Instant, door *wire.Door) {
 	if ms.with(door.ID, false) == nil && len(ms.open) < maxMeetings {
-		ms.open = append(ms.open, &meeting{peer: door.ID, head: door.Head.Tag, absent: door.Absent, by: ms.s.visits.current(), began: now})
+		ms.open = append(ms.open, &meeting{peer: door.ID, door: *door, by: ms.s.visits.current(), began: now})
 	}
 }
 
@@ -101,9 +109,9 @@ func (ms *meetings) advance(now unit.Instant) unit.Instant {
 	ms.open = slices.DeleteFunc(ms.open, func(m *meeting) bool { return ms.step(now, m) })
 	ms.refuted = ms.failed
 	for _, m := range ms.open {
-		if m.answeredAt != 0 && now.Sub(m.answeredAt) > tuning.PathOpensIn {
+		if m.answeredAt != 0 && now.Sub(m.answeredAt) > m.patience() {
 			ms.refuted++
-			ms.markForeign(m.head)
+			ms.markForeign(m.door.Head.Tag)
 		}
 	}
 	if len(ms.open) == 0 {
@@ -119,7 +127,7 @@ func (ms *meetings) step(now unit.Instant, m *meeting) (over bool) {
 		return expired || ms.send(now, m, s.lan.Answer(m.peer, m.offer))
 	case s.heardFrom(m.peer):
 		ms.backoff, ms.failed = 0, 0
-		ms.foreign = slices.DeleteFunc(slices.Clone(ms.foreign), func(head identity.Tag) bool { return head == m.head })
+		ms.foreign = slices.DeleteFunc(slices.Clone(ms.foreign), func(head identity.Tag) bool { return head == m.door.Head.Tag })
 		return true
 	case expired:
 		ms.giveUp(now, m)
@@ -149,7 +157,7 @@ func (ms *meetings) send(now unit.Instant, m *meeting, card wire.Card) bool {
 }
 
 func (ms *meetings) giveUp(now unit.Instant, m *meeting) {
-	if m.answeredAt == 0 && !m.absent { // the cards may have been lost on a full line
+	if m.answeredAt == 0 && !m.door.Absent { // the cards may have been lost on a full line
 		ms.shun(m.peer, now.Add(tuning.FirstShun))
 		return
 	}

@@ -47,6 +47,11 @@ func (s *Screen) orphaned(now unit.Instant, lost identity.ID) {
 	if !s.heir {
 		s.search.began = now
 	}
+	for _, n := range s.neighbours {
+		if s.heir && n.id != lost { // they speak of the old head until they have missed it too
+			n.refusedAt = now.Add(tuning.MaxPatience)
+		}
+	}
 	s.watch.restart()
 	s.heir, s.visits.called = false, true
 	s.visits.hurry()
