@@ -39,6 +39,7 @@ type runClock struct {
 	run         uint64
 	offset      time.Duration
 	set         bool
+	told        bool          // offset is from its own answer
 	sliceOffset time.Duration // the largest by which a slice's time has led its arrival
 	gainedAt    unit.Instant  // local; when that last grew by a large step, until it is steady
 	replacedAt  unit.Instant  // local; zero unless another run has answered since this one's slices began
@@ -58,7 +59,7 @@ func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	}
 	c.Run, c.offset, c.least, c.set, c.setAt = run, offset, least, true, now
 	if s := &c.stream; s.run == run {
-		*s = runClock{run: run, offset: c.offset, set: true}
+		*s = runClock{run: run, offset: c.offset, set: true, told: true}
 	} else if s.replacedAt == 0 {
 		s.replacedAt = now
 	}
@@ -99,7 +100,7 @@ func (c *Clock) Reached(now unit.Instant) unit.Instant {
 func (c *Clock) noteSlice(now, signed unit.Instant, run uint64) {
 	s := &c.stream
 	if run != s.run {
-		*s = runClock{run: run, offset: c.offset, set: c.set, sliceOffset: signed.Sub(now), gainedAt: now}
+		*s = runClock{run: run, offset: c.offset, set: c.set, told: run == c.Run, sliceOffset: signed.Sub(now), gainedAt: now}
 	}
 	if now.Sub(s.gainedAt) < steadyFor && signed.Sub(now) > s.sliceOffset+steadyFor/10 {
 		s.gainedAt = now

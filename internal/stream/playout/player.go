@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"cmp"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -63,6 +64,7 @@ type Player struct {
 	run       uint64        // of the newest of those
 	signed    unit.Instant  // when that began, on its run's clock
 	began     unit.Instant  // and on the local one, which outlasts the run
+	beganBy   unit.Instant  // the latest that it can have begun, if its run has not told the time, and otherwise zero
 	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
 	newRunAt  unit.Instant // when the first slice of the present clock came
@@ -263,7 +265,7 @@ func (p *Player) awaitsTime(now unit.Instant, s *chunk.Slice) bool {
 // isPast reports whether the viewer has already got further into the source than a chunk, under another run.
 func (p *Player) isPast(now unit.Instant, c *chunk.Chunk) bool {
 	began := now.Add(-p.Clock.age(now, c.Time))
-	return p.recent.Covers(c, began.Sub(p.began.Add(p.doubt)))
+	return p.recent.Covers(c, began.Sub(cmp.Or(p.beganBy, p.began.Add(p.doubt))))
 }
 
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
@@ -288,6 +290,10 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
+	p.beganBy = 0
+	if !p.Clock.stream.told {
+		p.beganBy = now.Add(-max(2*midChunk, p.Store.tip.Time.Sub(c.Time)))
+	}
 	p.Chunks++
 	p.recent.Add(c)
 	p.sink.Play(c)

@@ -62,6 +62,19 @@ func TestAViewerThatWasFrozenPlaysNoSecondAgainFromWhatHasWaitedForIt(t *testing
 	}
 }
 
+func TestAJoinerThatWasNeverToldItsFirstChunksTimeDoesNotGoBack(t *testing.T) {
+	first, other := origin{run: 7, skew: -time.Hour}, origin{run: 8}
+	v := newViewer(0).ask(other).until(4)
+	played := v.give(nil, first, chunk.Number(1, 100), 3, 3, 0)
+	v.until(5)
+	for second := 2; second < 5; second++ {
+		played = v.give(played, other, chunk.Number(2, 900), 2, second, 0)
+	}
+	if !slices.Equal(played, []int{3, 4}) {
+		t.Errorf("it played %v", played)
+	}
+}
+
 // give hands the viewer a second of the source, from a run that began with the second first and would number second 0 as zero.
 // It appends the second to played if the viewer plays it.
 func (v *viewer) give(played []int, o origin, zero uint64, first, second int, later time.Duration) []int {
