@@ -17,6 +17,9 @@ func (cs *Children) mayTrail(ch *child) time.Duration {
 
 // measure gives the ledger what it decides by: the budget, and each child's times.
 func (cs *Children) measure() {
+	if cs.node.Twin != nil {
+		cs.node.Account.Ledger.Refresh()
+	}
 	cs.node.UpdateAccount()
 	store := cs.node.Store
 	for _, ch := range cs.list {

@@ -58,6 +58,13 @@ func (b *Ledger) Settle(now unit.Instant) {
 	b.recount()
 }
 
+// Refresh brings Counted up to date. A child that seemed to have failed may have been heard again since the last Settle.
+func (b *Ledger) Refresh() {
+	for _, a := range b.accounts {
+		a.counted = a.Booked()
+	}
+}
+
 // recount brings each account's counts up to date.
 func (b *Ledger) recount() {
 	var sum load

@@ -91,8 +91,8 @@ func (v *Viewer) lacksFull(now unit.Instant) bool {
 	switch state := v.screen.fullState; {
 	case v.saving() || state == playout.Queued:
 		return true
-	case state == playout.Ended:
-		return false
+	case state == playout.Ended: // one that is in the small tree waits there for a reopening
+		return v.small != nil && v.Full.Parent().IsZero()
 	case !v.screen.admitted:
 		return v.Full.LineIsSlow(now)
 	}

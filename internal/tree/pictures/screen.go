@@ -175,11 +175,15 @@ func (s *screen) offerSmall(c played) {
 }
 
 func (s *screen) passSmall(c played) {
-	s.tellSmall(s.smallState)
+	if !waiting(s.smallState) { // otherwise its word follows this chunk
+		s.tellSmall(s.smallState)
+	}
 	s.reportSmallGap(c.Seq)
 	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = c.at, max(s.shown, c.Seq), true, true
 	s.small.Play(c.Chunk)
 }
+
+func waiting(state playout.State) bool { return state == playout.Joining || state == playout.Queued }
 
 // fullEnv is the full node's tree.Env.
 type fullEnv struct {
@@ -210,6 +214,9 @@ type smallSink struct{ *screen }
 func (s smallSink) State(state playout.State) {
 	if s.whole != nil {
 		s.whole.State(state)
+	}
+	if s.standsIn && waiting(state) { // a new node has taken the place of one that was playing
+		state = playout.Behind
 	}
 	s.smallState = state
 	if s.standsIn || !s.fullShows() {
