@@ -44,12 +44,15 @@ type meter float64
 func (m *meter) decay(since time.Duration) { *m *= meter(max(0, 1-since.Seconds())) }
 
 // Busy reports whether so many joiners come that the desk should draw on more than its own subtree.
-func (d *Desk) Busy() bool {
+func (d *Desk) Busy() bool { return d.load() > tuning.AnswersAtOnce }
+
+// load returns the joiners that come in a second.
+func (d *Desk) load() meter {
 	joiners := d.referred
 	for _, asked := range d.asked {
 		joiners += asked
 	}
-	return joiners > tuning.AnswersAtOnce
+	return joiners
 }
 
 // Restock takes the batches of permits that another entry peer has sent.
@@ -118,6 +121,7 @@ func (d *Desk) Round(now unit.Instant) {
 		wanted[class] = tuning.DemandPerJoin * float64(d.asked[class])
 	}
 	d.referred.decay(since)
+	d.Node.Joiners = int(d.load())
 	if open {
 		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
 	}

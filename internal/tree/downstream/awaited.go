@@ -57,6 +57,14 @@ func (a *awaited) reached(at unit.Instant) {
 	}
 }
 
+// noteTwin takes the other picture's children as a sign that the origin's line works. Those who wait there ask it nothing.
+func (cs *Children) noteTwin(now unit.Instant, twin *Children) {
+	a := &cs.awaited
+	if a.awayAt != 0 && twin.count(func(ch *child) bool { return ch.link.gotAt.Sub(a.awayAt) > tuning.SuspectAfter }) > 0 {
+		a.awayAt, a.backAt, a.mutedAt = 0, now, 0
+	}
+}
+
 // deaf reports whether the child's reports show that nothing reaches it.
 func (ch *child) deaf(now unit.Instant) bool {
 	return now.Sub(max(ch.link.gotAt, ch.lease.Since())) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)

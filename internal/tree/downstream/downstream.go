@@ -190,6 +190,7 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
+	n.Guests = d.requests.clients(wire.Guest)
 	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Guest, d.Subtree.booked)
 	d.Subtree.TakesGuests = n.MostClients(wire.Guest) > n.Limits.MaxClients && !d.requests.booked(wire.Guest, false)
 	d.Late = d.source.Late(now)
@@ -199,6 +200,9 @@ func (d *Downstream) Round(now unit.Instant) {
 		d.Children.awaited = awaited{} // an origin that now stands by waits for nobody
 	} else {
 		d.Children.noteOutage(now)
+	}
+	if d.twin != nil {
+		d.Children.noteTwin(now, &d.twin.Children)
 	}
 	d.Children.updateCredit(now, d.source)
 	d.mover.shed(now)

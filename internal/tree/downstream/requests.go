@@ -95,7 +95,11 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	renewal := l.client == m.Intent
 	l.client, l.clientOf = 0, m.Parent.ID
-	if n.Quitting || !renewal && r.clients(m.Intent) >= n.MostClients(m.Intent) {
+	most := n.MostClients(m.Intent)
+	if renewal { // the limit comes and goes with the joiners
+		most = max(most+most/2, n.Limits.MaxClients)
+	}
+	if n.Quitting || r.clients(m.Intent) >= most {
 		return wire.Full
 	}
 	if m.Intent == wire.Standby {

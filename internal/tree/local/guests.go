@@ -3,20 +3,29 @@ package local
 import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 const (
 	// uploadPerGuest is enough for the handshakes of the browsers that are introduced to one guest, even while the stream leaves little.
-	uploadPerGuest = 400 * unit.Kbps
-	// mostGuests leaves most of a server's connections to its children.
-	mostGuests = 1500
+	uploadPerGuest = 450 * unit.Kbps
+	// mostGuests keeps those handshakes within what a processor does.
+	mostGuests = 500
+	// leastGuests lets even the weakest open peer time a few joiners.
+	leastGuests = 3
+	// guestsPerJoiner is how many guests bring as many handshakes as one joiner a second does.
+	guestsPerJoiner = 2
 )
 
 // MostClients returns how many peers may use the node as their standby, or as their assistant.
-// Each dial to a guest costs its assistant a handshake, so a large upload takes more guests, and spares the small ones.
+// Each dial to a guest costs its assistant a handshake. So in a crowd, open peers take guests in proportion to their upload, less what their joiners need.
 func (n *Node) MostClients(kind wire.Intent) int {
 	if kind != wire.Guest || n.Position.IsRoot() || !n.Conns.NAT.Open() {
 		return n.Limits.MaxClients
 	}
-	return max(n.Limits.MaxClients, min(int(n.Uplink.Capacity()/uploadPerGuest), mostGuests))
+	most := min(int(n.Uplink.Capacity()/uploadPerGuest), mostGuests) - guestsPerJoiner*n.Full().Joiners
+	if n.Twin == nil || n.Position.Audience <= tuning.StandbyCrowd {
+		return max(n.Limits.MaxClients, most)
+	}
+	return max(leastGuests, most-n.Twin.Guests)
 }

@@ -27,7 +27,7 @@ func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
 	case n.Uplink.Reduced():
 		rate = min(rate, spare)
 	case n.Uplink.Starved:
-		rate = 0
+		rate = min(rate, spare/2)
 	}
 	return max(rate, upload.Times(leastHandshakeShare), tuning.StrangerFloor)
 }

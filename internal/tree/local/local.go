@@ -48,6 +48,10 @@ type Node struct {
 	Counters  Counters
 	// Account holds the children's leases, in a ledger that the twin shares.
 	Account *ledger.Account
+	// Guests is how many peers used the node as their assistant in the last round.
+	Guests int
+	// Joiners is how many ask the node for a place in a second.
+	Joiners int
 	// Line tells the node's line from others at its public address.
 	Line wire.Line
 	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.

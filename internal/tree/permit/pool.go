@@ -282,7 +282,10 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 
 // TakeOpening hands out one permit for a viewer of which only the class is known, so w has no asker.
 func (p *Pool) TakeOpening(now unit.Instant, class wire.ReachClass, w Want) (wire.Opening, bool) {
-	best := p.choose(w, func(b *batch) bool { return b.serves.Has(class) })
+	var best *batch
+	for lapses := uint8(0); best == nil && lapses <= tuning.LapsesToLot; lapses++ { // a relay that nobody has come to may be out of reach
+		best = p.choose(w, func(b *batch) bool { return b.serves.Has(class) && b.lapses == lapses })
+	}
 	if best == nil {
 		return wire.Opening{}, false
 	}

@@ -49,7 +49,11 @@ func (s *standing) listed(now unit.Instant) bool {
 func (s *standing) quiet(now unit.Instant) bool {
 	u := s.u
 	waits := u.finder.intent == wire.Join || u.finder.intent == wire.Need && u.player.State() == playout.Behind
-	return waits && s.listed(now) && u.asker.bringing(now) == 0
+	if !waits || !s.listed(now) || u.asker.bringing(now) > 0 {
+		return false
+	}
+	// An opening is chosen for a whole class, and may not suit this viewer. A small audience can afford to ask for one that does.
+	return s.backoff == 0 || u.twin.node.Position.Audience >= tuning.SmallAudience
 }
 
 // wantsPlace reports whether the viewer would take an opening now.
