@@ -67,6 +67,67 @@ now succeeds itself from the takeover's buffer; and the cause "both origins were
 So the causes went down, and **the code grew**. The aim of a smaller failover was missed. The growth is what the old code did not do at all: merging, notes, records, leaps and late seconds.
 The failover did leave package `tree`, and reaches it only through `roles.go`.
 
+### A second attempt
+
+Fifteen more rules were switched off, one at a time. The tests of two origins in `internal/tree`, and those of the failover and the slicer, were run for each.
+
+| Switched off | Tests that fail | Outcome |
+| --- | --- | --- |
+| Signing chunks again back to a keyframe | 0 | **Deleted.** The replay now changes runs at any picture. |
+| The causes "is stopping", "viewers do not reach it" and "has no source" | 1, 1 and 5 | Kept |
+| Relief for a small backup | 0, but twelve pauses in the simulator then cost 162 chunks in place of none | Kept |
+| The automatic hand-back | 6 | Kept. It has about 60 lines and 3 constants. A click needs the same safe moment, a control and a button, which is about as much, and changes what the last release promised. |
+| Waiting until both cut alike; counting past a cut; finding a chunk before a pause; a takeover that only waited | 1, 1, 1 and 2 | Kept |
+| Holding a short chunk; keeping the show from a rival that has no source | 4 and 2 | Kept |
+| Learning an end from viewers | 6 | Kept. The log replaces it only where there are keepers. |
+| Waiting for a rival's leap; a side with under a tenth counts as unseen | 0 | Kept, since the manual promises both. These tests do not guard them. |
+
+So one rule and 6 lines went, while the fixes below added more. The record tells readers what happened. Nearly all the rules decide what happens, and each saves viewers some seconds.
+
+| | At 2801a211 | With the chain | Now |
+| --- | --- | --- | --- |
+| Runs: lines | 3,052 | 4,084 | 4,383, and 158 more for joining pictures in the replay and the splicer |
+| Runs: constants | 69 | 83 | 86 |
+| Decisions: lines | 1,673 | 2,582 | 2,663 |
+| Causes of a takeover | 7 | 6 | 6 |
+
+## Runs that are cut at different pictures
+
+ffmpeg fed two origins under random faults, with a keyframe every 0.7, 1.5, 2 or 2.5 s, and each picture of the export and the replay was compared with those sent.
+The guess was that trimming an overlap in the splicer would do. With that alone, the export at 0.7 s still went back four times in one run, and three of those had no note.
+
+| Change | What it closed |
+| --- | --- |
+| The splicer and the replay go on at the first picture whose checksum continues theirs | A second filled in between keyframes, and a chunk that begins some pictures early |
+| Pictures are counted on from a twin, and a chunk that its neighbours cover is left out | Two of those four |
+| A late second is left out where the show has no hole. Its place is also found behind a short chunk that a longer one replaced. | An origin that had been cut off took its own cut of a second for one that the other had missed. |
+| The replay passes over a run's first chunks until one joins | It lacked up to 1.5 s that the export had, in three places of two runs. |
+| A takeover that finds no place archives the second before its first | The pictures between the other origin's last short chunk and the new run |
+
+Dropping pictures that the splicer has already written would have been shorter. It has no dates, so it would also drop a clip that is played again.
+
+## A clock that is set forward
+
+A paused virtual machine and a clock that was wrong from the start give the origin the same readings of all its clocks. Only the outside differs: peers close their connections after 7 s, and a live source breaks off or has a backlog.
+So a step forward reaches back only to the last moment that no connection to another computer spans, or with no such connection, to the source's last break.
+
+If there was such a moment, no program can tell the two cases apart. "Paused for an hour, and the encoder connected again" and "an hour behind, and the encoder was restarted" bring the same bytes at the same readings.
+The origin then leaves the earlier dates as they were signed. It cannot notice a pause at all if the encoder and every peer were paused with it.
+
+## Seeds that were traced
+
+These are seeds of `umbra-lab replay --backup` at 6bcf5b6d.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 2124, 5613 | A clock was set back by 45 s, so its run seemed to overlap an earlier one, and was woven into it. | A run that knew of the other comes after it, unless they share pictures. |
+| 7866 | A viewer that was frozen for 9 s played a second again, from another clock's slices in its socket. | It waits for a new clock's time from that clock's first slice, not from its own last chunk. |
+| 300446 with `--seed 42`, later | A joiner dated its first chunk by the other origin's clock, an hour off. | It takes such a chunk to be fresh when it looks for repeats. |
+| 2355, 1752 | Two of four keepers had been caught cheating, so only two hosts counted. | The checker was wrong. It now leaves out keepers that did cheat and were caught. |
+| 2538 | An origin with 6 Mbps was working off a backlog. All was archived in a longer run. | None |
+| 4080 | A checkpoint covered entries that were not archived yet, and the report that names those was from before a freeze. | Only heads that were known at the last report count. It stays open for an origin that has heard no report. |
+| 2505, 2547 | They no longer failed. | None |
+
 ## Wrong turns
 
 - The first fix for the short chunk required close dates in one of two cases. The other case still gave the two chunks one position, and the cut dropped one.
@@ -80,6 +141,5 @@ The failover did leave package `tree`, and reaches it only through `roles.go`.
 
 ## What stays unknown
 
-- If two origins cut one stream at different pictures, a viewer that changes between them at a keyframe can see part of a second again. Dropping that chunk would cost all up to the next keyframe.
-- If a virtual machine is paused and none of its clocks shows that, the later setting of its clock looks like a correction, and moves the dates from before the pause too.
-- The HLS replay can change origins only at a keyframe. It passes over a second that fills a hole in the middle of a group of pictures, while `export` has it.
+- If two origins cut one stream at different pictures, `/played` and a gateway can have part of a second again, since both pass on whole signed chunks. The new run could trim its first chunk, but only for viewers that have all of the last one.
+- If such runs have no chunk that begins at the same picture, and overlap by more than one chunk, the replay keeps both as a fork.

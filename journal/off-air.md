@@ -52,10 +52,27 @@ It works together with forgetting the slices. The record takes the place of two 
 
 The price is that an end pressed by mistake at a backup that is cut off takes those minutes out of the replay, though the audience saw them. What keepers took can still be fetched by name. What still waited for keepers is deleted.
 
+## An origin that never hears
+
+Naming its chunks needs the origin to come back with its disk, in the process that signed them. Three additions remove most of that need.
+
+| Case | Change |
+| --- | --- |
+| It never hears, or loses its disk | Each chunk's record has the last end that its origin knew. Readers leave out a chunk that was begun during a stretch which it did not know. The date alone would also drop a slow camera's seconds, which the slicer has kept knowingly. |
+| The end falls within a chunk (seed 10365) | The origin that ends the show records that it could not tell the other. Dropping every such chunk would lose the last short one of each show that is ended promptly. |
+| It is restarted before it hears, and the clocks differ (seed 5562) | It keeps its last eight clocks on disk, each with its lead over the computer's. |
+
+The simulator now has the [log of decisions](decision-log.md), and makes its replay with the readers' own filter. With the log alone, seeds 1494, 1602, 1734, 2241 and 5892 pass.
+The checker no longer excuses a decision that three keepers had before its disk was lost, and it fails a replay that has a second from off air, whoever watched it.
+That showed a viewer going back to "ended" on a bulletin from before its newest slice (seed 270). In seeds 5613 and 7872 a queued viewer's question fell into an outage, so it now keeps asking for 10 s.
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
 So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (apparently seed 1734). Only the readers can leave it out.
-In the same way, a reopening at an origin that dies before it has told anybody leaves the show ended (seeds 1494, 1602 and 2241). The checker still reports both cases.
+In the same way, an origin that has the end cannot tell whether the other has reopened the show or has never heard of that end. Both sign the same slices. It stays ended until a beacon or a keeper tells it (seed 3438), and the checker still reports that.
 
-The checker excuses an end or a reopening that was lost with its origin's disk before the origins met. The simulator has no [log of decisions](decision-log.md), so it cannot show how often keepers would prevent that.
+If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. So the reader keeps what viewers were given.
+The saved clocks have a like limit: if the computer's clock is set between two processes, and no beacon has compared the earlier clock, the stretch is placed wrongly by that much.
+
+The checker excuses a decision only if its disk was lost before the other origin or three keepers had it. Seconds from off air are not owed to the archive, since they must not be in it.
