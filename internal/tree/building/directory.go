@@ -105,6 +105,9 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 		}
 		d.list(a, fresh, m.Squeeze)
 		a.describe(now, answer)
+		if fresh.proven && fresh.Spare > 1 && fresh.Head.Merit.Picture() != 0 && !answer.Apart {
+			d.callPhone(now, a)
+		}
 	}
 	d.send(now, from, &wire.Indoors{Doors: answer})
 }
@@ -159,13 +162,10 @@ func (a *address) describe(now unit.Instant, m *wire.Doors) {
 	}
 }
 
-// life is short for a screen that nobody would call back: one below a head, or a phone, which is kept only to be counted.
+// life is short for a screen below a head, which nobody would call back.
 func (l *listing) life() time.Duration {
-	switch {
-	case l.Depth > 0:
+	if l.Depth > 0 {
 		return tuning.PresentFor
-	case l.Head.Merit&wire.FeedsIndoors == 0:
-		return 2 * tuning.LastCompanyVisit
 	}
 	return 2 * tuning.LoneVisitEvery
 }
@@ -219,11 +219,26 @@ func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) 
 		return
 	}
 	d.send(now, l.addr, &wire.Indoors{Ring: m})
+	d.callBack(now, l)
+}
+
+// callPhone tells one of the phones that came before any computer that it can now be fed.
+func (d *Directory) callPhone(now unit.Instant, a *address) {
+	i := slices.IndexFunc(a.listings, func(l listing) bool {
+		return l.Head.Merit&wire.FeedsIndoors == 0 && l.calledAt == 0 && now.Sub(l.at) > tuning.PresentFor && d.conns.MayContact(l.via)
+	})
+	if i >= 0 {
+		d.callBack(now, &a.listings[i])
+	}
+}
+
+// callBack has an absent screen's introducer ask it for a visit.
+func (d *Directory) callBack(now unit.Instant, l *listing) {
 	if now.Sub(l.at) <= tuning.PresentFor || now.Sub(l.calledAt) < tuning.RingEvery || !d.conns.MayContact(l.via) {
 		return
 	}
 	l.calledAt = now
-	call := &wire.Introduce{Target: l.ID, Nonce: callBack}
+	call := &wire.Introduce{Target: l.ID, Nonce: callBackNonce}
 	if d.conns.Introduces(l.via, call) {
 		d.conns.Receive(now, &wire.Packet{Addr: l.via, Msg: call})
 	} else {
@@ -231,8 +246,8 @@ func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) 
 	}
 }
 
-// callBack is the nonce of an introduction by which a directory asks for a visit. No lane has that name.
-const callBack = 1
+// callBackNonce is that of an introduction by which a directory asks for a visit. No lane has that name.
+const callBackNonce = 1
 
 func (d *Directory) send(now unit.Instant, to netip.AddrPort, m wire.Message) {
 	rate := max(d.conns.Uplink.Capacity().Times(tuning.DirectoryShare), leastDirectoryRate)

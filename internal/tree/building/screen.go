@@ -191,7 +191,7 @@ func (s *Screen) onDoors(now unit.Instant, from netip.AddrPort, m *wire.Doors) {
 
 // Knocked takes an introduction, which may be the directory's call for a visit.
 func (s *Screen) Knocked(now unit.Instant, m *wire.Knock) {
-	if s != nil && m.Nonce == callBack && now.Sub(s.visits.sentAt) > tuning.ListEvery {
+	if s != nil && m.Nonce == callBackNonce && now.Sub(s.visits.sentAt) > tuning.ListEvery {
 		s.visits.called, s.lookAt = true, now
 	}
 }

@@ -173,7 +173,9 @@ func (v *visits) due(now unit.Instant) unit.Instant {
 		return unit.Never
 	case v.misses > 0:
 		wait = min(v.crowdPause()<<min(max(0, v.misses-2*visitsBeforeGoing), 8), max(v.crowdPause(), tuning.LoneVisitEvery))
-	case news && s.places > 0:
+	case news && v.present(now) && slices.Contains(v.entries, v.current().addr):
+		wait = tuning.ListEvery
+	case news && (s.places > 0 || v.present(now)):
 		wait = min(wait, v.crowdPause())
 	}
 	return v.sentAt.Add(wait)
