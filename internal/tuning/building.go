@@ -40,6 +40,8 @@ const (
 	MeetPoll = 20 * time.Millisecond
 	// RingEvery is how often an unanswered card is sent again.
 	RingEvery = 300 * time.Millisecond
+	// RingAnswerIn is how long a screen has to answer a card before its directory stops naming it first.
+	RingAnswerIn = time.Second
 	// MeetTime ends an attempt. Browsers themselves take 5 to 40 s to give up on a network that keeps its clients apart.
 	MeetTime = 2500 * time.Millisecond
 	// UsualMeeting is how long nearly every meeting takes, besides the two round trips to the directory.
@@ -64,8 +66,8 @@ const (
 	GrantTime = 300 * time.Millisecond
 	// SeekFor is the longest that a screen looks for a place in a known building before it goes outside.
 	SeekFor = 3 * time.Second
-	// SeekPerScreen is added to that for each screen at the address, because a crowd that comes at once takes longer to seat.
-	SeekPerScreen = 40 * time.Millisecond
+	// SeekPerScreen is the most that is added to that for each screen at the address, so that a crowd does not give up all at once.
+	SeekPerScreen = 150 * time.Millisecond
 	// CheatedAfter is how long a parent that says it has the stream may fail to deliver it.
 	CheatedAfter = time.Second
 	// MeritLasts is how long a head keeps its claim after its feed has stopped. An ordinary repair is over by then.

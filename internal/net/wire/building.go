@@ -95,6 +95,7 @@ type Visit struct {
 	Self    Door
 	Via     netip.AddrPort // the screen's introducer, by which the directory can call it back
 	Squeeze Squeeze        // that the screen has just felt
+	Lost    identity.Tag   // the parent that has just failed it, or zero
 
 	// These help to find the screen's own building, where several share an address.
 	Line    Line           // zero in a browser, which cannot know it
@@ -109,6 +110,7 @@ func (m *Visit) code(c *coder) {
 	c.addr(&m.Via)
 	u8(c, &m.Squeeze)
 	u16(c, &m.Line)
+	u32(c, &m.Lost)
 	u32(c, &m.Home)
 	list(c, &m.Foreign, MaxForeign, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 }

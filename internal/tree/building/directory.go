@@ -51,6 +51,7 @@ type listing struct {
 	at         unit.Instant
 	line       wire.Line
 	home       identity.Tag
+	missedAt   unit.Instant // unless it is zero, the screen counts as absent from then until it is next heard
 	calledAt   unit.Instant // when its introducer was last asked to call it back
 	squeeze    wire.Squeeze // that it last felt, at squeezedAt
 	squeezedAt unit.Instant
@@ -98,6 +99,7 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 	answer := &wire.Doors{Nonce: m.Nonce, Pass: d.passFor(from), Observed: from}
 	if wire.ScopeOf(from.Addr()) == wire.Public {
 		a := d.at(now, from)
+		a.miss(now, m.Lost)
 		answer.Doors, answer.Company = a.doorsFor(now, m, d.rand)
 		fresh := listing{Door: m.Self, addr: from, via: m.Via, line: m.Line, home: m.Home, at: now, proven: m.Pass == answer.Pass}
 		if len(answer.Doors) == 0 || answer.Doors[0].Absent { // it will go outside now, and the next visitor must wait for it
@@ -177,6 +179,15 @@ func (a *address) find(id identity.ID) *listing {
 	return nil
 }
 
+// miss takes an orphan's word that its parent has failed, unless that has just been heard. Otherwise the dead would fill every answer.
+func (a *address) miss(now unit.Instant, lost identity.Tag) {
+	for i := range a.listings {
+		if l := &a.listings[i]; lost != 0 && l.ID.Tag() == lost && now.Sub(l.at) > tuning.RevisitEvery {
+			l.missedAt = now
+		}
+	}
+}
+
 // list adds or renews a listing. A visit whose source may be forged does not displace a screen that is surely there.
 func (d *Directory) list(a *address, fresh listing, felt wire.Squeeze) {
 	mayReplace := func(l *listing) bool { return fresh.proven || !l.proven || fresh.at.Sub(l.at) > tuning.PresentFor }
@@ -212,7 +223,7 @@ func (a *address) oldest(match func(*listing) bool) (oldest *listing) {
 func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) {
 	a := d.at(now, from)
 	if sender := a.find(m.From); sender != nil {
-		sender.addr, sender.proven = from, true
+		sender.addr, sender.proven, sender.missedAt = from, true, 0
 	}
 	l := a.find(m.To)
 	if l == nil {
@@ -220,6 +231,9 @@ func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) 
 	}
 	d.send(now, l.addr, &wire.Indoors{Ring: m})
 	d.callBack(now, l)
+	if !m.Answer {
+		l.missedAt = cmp.Or(l.missedAt, now.Add(tuning.RingAnswerIn))
+	}
 }
 
 // callPhone tells one of the phones that came before any computer that it can now be fed.

@@ -40,7 +40,7 @@ func (a *address) doorsFor(now unit.Instant, visit *wire.Visit, random *rand.Ran
 		if l.ID == visit.Self.ID || l.Head.Merit&wire.FeedsIndoors == 0 || otherLine {
 			continue
 		}
-		company, l.Absent = company || l.Head.Tag != visit.Self.Head.Tag, now.Sub(l.at) > tuning.PresentFor
+		company, l.Absent = company || l.Head.Tag != visit.Self.Head.Tag, now.Sub(l.at) > tuning.PresentFor || l.missedAt != 0 && now >= l.missedAt
 		if attracts(&l.Door, &visit.Self) && (l.Spare > 0 || l.Depth == 0) {
 			found = append(found, candidate{listing: l, odds: l.oddsFor(visit)})
 		}
@@ -53,8 +53,9 @@ func (a *address) doorsFor(now unit.Instant, visit *wire.Visit, random *rand.Ran
 	turns := map[identity.Tag]int{}
 	for i := range found {
 		c := &found[i]
-		if c.odds != sameBuilding {
-			c.turn = turns[c.Head.Tag]
+		c.turn = turns[c.Head.Tag]
+		if c.odds == sameBuilding {
+			c.turn /= wire.MaxDoors / 2
 		}
 		turns[c.Head.Tag]++
 	}

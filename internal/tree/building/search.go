@@ -1,6 +1,7 @@
 package building
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -43,9 +44,9 @@ func (s *Screen) meetingTime() time.Duration {
 
 // orphaned starts the search of a screen that has lost its parent. An heir goes outside at once instead, and its siblings find it.
 func (s *Screen) orphaned(now unit.Instant, lost identity.ID) {
-	s.search = search{lost: lost}
+	s.search = search{}
 	if !s.heir {
-		s.search.began = now
+		s.search = search{began: now, lost: lost}
 	}
 	for _, n := range s.neighbours {
 		if s.heir && n.id != lost { // they speak of the old head until they have missed it too
@@ -105,7 +106,7 @@ func (s *Screen) seek(now unit.Instant) {
 		s.callDoors(now)
 	}
 	if q.began != 0 && f.asked == nil && s.hopeless(now) {
-		q.began, q.nextAt = 0, now.Add(unit.Jitter(s.rand, 4*tuning.ImproveEvery))
+		q.began, q.lost, q.nextAt = 0, identity.ID{}, now.Add(unit.Jitter(s.rand, 4*tuning.ImproveEvery))
 	}
 }
 
@@ -151,7 +152,7 @@ func (s *Screen) worthCalling(d *wire.Door) bool {
 }
 
 func (s *Screen) mayBeThere(now unit.Instant, d *wire.Door) bool {
-	return !s.meetings.shuns(now, d.ID) && (d.ID != s.search.lost || s.search.began == 0)
+	return !s.meetings.shuns(now, d.ID) && d.ID != s.search.lost
 }
 
 // inBuilding reports whether the screen has good reason to expect a place indoors.
@@ -165,10 +166,7 @@ func (s *Screen) hopeless(now unit.Instant) bool {
 	if q.asked == 0 && len(v.ranked) > 0 {
 		q.asked = now
 	}
-	longest := tuning.SeekFor
-	if q.lost.IsZero() { // a new screen has no seconds to lose
-		longest += tuning.SeekPerScreen * time.Duration(min(s.crowding.screens, maxListings))
-	}
+	longest := tuning.SeekFor + tuning.SeekPerScreen*time.Duration(min(s.crowding.screens, maxListings)*int(s.lot)/math.MaxUint8)
 	switch {
 	case s.server || !v.possible():
 		return true
@@ -189,8 +187,6 @@ func (s *Screen) worthWaitingFor(now unit.Instant, d *wire.Door) bool {
 	if n := s.neighbour(d.ID); n != nil && n.said != nil {
 		d = &n.said.Door
 	}
-	call := s.meetings.with(d.ID, false)
-	dead := !s.search.lost.IsZero() && call != nil && call.answeredAt == 0 && s.meetings.overdue(now, call)
 	likely := s.inBuilding() || d.Head.Screens >= tuning.ScreensPerDoor
-	return likely && !d.Absent && !dead && !slices.Contains(s.meetings.foreign, d.Head.Tag) && attracts(d, new(s.door())) && s.mayBeThere(now, d)
+	return likely && !d.Absent && !slices.Contains(s.meetings.foreign, d.Head.Tag) && attracts(d, new(s.door())) && s.mayBeThere(now, d)
 }

@@ -199,7 +199,7 @@ func (v *visits) advance(now unit.Instant) unit.Instant {
 	v.misses++
 	for _, d := range v.ranked[:v.reach] {
 		s.send(now, d.addr, &wire.Indoors{Visit: &wire.Visit{
-			Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer,
+			Nonce: v.nonce, Pass: d.pass, Self: s.door(), Via: s.introducer, Lost: s.search.lost.Tag(),
 			Squeeze: s.crowding.felt, Line: s.node.Line, Home: s.family.home, Foreign: s.meetings.foreign,
 		}})
 	}
