@@ -38,3 +38,6 @@ func (v *Viewer) HasSmall(has bool, small *Viewer) {
 
 // Began returns when the newest chunk that was played began, on the local clock.
 func (v *Viewer) Began() unit.Instant { return v.player.Began() }
+
+// Narrow reports whether the viewer's downlink has little room beside its stream, so that a second one could make it late.
+func (v *Viewer) Narrow() bool { return v.node.Narrow && !v.Parent().IsZero() }
