@@ -134,3 +134,18 @@ func TestASourceWithoutVideoHasASmallPictureOnlyIfItSendsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSmallPictureOutlivesTheFirstOrigin(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	viewer := startViewer(t, first.Link, "--save-data")
+	nextSmall(t, followSmall(t, viewer.HTTP))
+	eventually(t, "the backup to be ready", func() bool { return backup.pair().Ready })
+	first.kill()
+	backup.waitActing(true)
+	small := followSmall(t, viewer.HTTP)
+	for range 2 {
+		mediatest.FFmpeg(t, mediatest.Export(t, nextSmall(t, small)), "-xerror -i pipe:0 -f null -")
+	}
+}

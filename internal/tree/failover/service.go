@@ -237,6 +237,17 @@ func (b *Broadcaster) Witness(local unit.Instant, from netip.AddrPort) {
 	}
 }
 
+// WitnessOfSmall is Witness for a viewer of the small picture. It counts only after a long silence, since the origins compare their service by the full picture alone.
+func (b *Broadcaster) WitnessOfSmall(local unit.Instant, from netip.AddrPort) {
+	if b.viewer == nil {
+		return
+	}
+	now := b.wake(local)
+	if now.Sub(b.evidence.silentSince()) >= tuning.LoneWitnessAfter {
+		b.Witness(local, from)
+	}
+}
+
 // firstLacked returns the first chunk that no witness has, if that is before the given one.
 func (e *evidence) firstLacked(signed uint64) uint64 {
 	var lacks uint64
