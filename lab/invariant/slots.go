@@ -129,7 +129,10 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 // Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
 	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen
-	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots && (alone || l.upload > s.Upload) }) > 0
+	return w.quitting || w.leases.count(func(l *lease) bool {
+		// Beside a twin, the slots also rise as its children are sent away, so only the upload itself shows what has gone.
+		return l.slots > s.SafeSlots && alone || l.upload > s.Upload && (l.slots > s.SafeSlots || w.twin != nil)
+	}) > 0
 }
 
 // feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.

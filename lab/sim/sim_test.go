@@ -82,7 +82,7 @@ func TestFaultsBite(t *testing.T) {
 		scenario.Quit:      func(r *report.Report) bool { return counters(r).Displaced > counters(calm).Displaced },
 		scenario.Readdress: func(r *report.Report) bool { return counters(r).Alarms > counters(calm).Alarms },
 		scenario.Tamper:    func(r *report.Report) bool { return counters(r).Forged > 0 },
-		scenario.Boast:     flooded,
+		scenario.Boast:     moved,
 		scenario.Squat:     func(r *report.Report) bool { return counters(r).Refusals > 2*counters(calm).Refusals },
 	} {
 		t.Run(string(do), func(t *testing.T) {

@@ -164,6 +164,9 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 	c := &Conn{local: wire.ConnID(name), Peer: peer, state: s, outgoing: s == dialling, dialledAt: now}
 	c.HeardAt = now
 	t.conns[i] = c
+	if t.connector != nil {
+		t.Uplink.Charge(now, handshakeBytes)
+	}
 	return c
 }
 

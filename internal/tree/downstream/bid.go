@@ -30,7 +30,7 @@ func (b *bid) judge() (ledger.Terms, *child) {
 		return ledger.InBudget, nil
 	case b.node.Position.OnTrial && b.Intent != wire.Join && !b.Newcomer && !b.orphaned(): // it would give up a place for one that may not last
 		return ledger.Refused, nil
-	case moving-b.room() <= b.movesAtOnce() && b.hasSlot():
+	case moving-b.roomInNeed() <= b.movesAtOnce() && b.hasSlot():
 		return ledger.InBudget, nil
 	case b.favoured():
 		return inPlaceOf(ledger.Adopting, b.firstToGo(func(ch *child) bool { return !ch.onTrial() && ch.lease.Predecessor() == nil }))
@@ -111,7 +111,7 @@ func (b *bid) hasSlot() bool {
 	case b.Intent == wire.Climb:
 		return free && b.deprived() == 0
 	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)):
-		return n.MostKept()-n.Account.Booked() > min(1, len(b.promises))
+		return b.roomInNeed() > min(1, len(b.promises))
 	case b.Lead == 0 && !b.backlogged(now):
 		return b.roomFor(b.asker) > min(1, len(b.promises))
 	case b.Intent >= wire.Rescue:

@@ -16,6 +16,7 @@ type mover struct {
 	source   Source
 	children *Children
 	subtree  *Subtree
+	twin     *mover // of the other picture, or nil
 
 	overfullSince unit.Instant // zero while the children fit the usual slots
 }
@@ -33,6 +34,12 @@ func (mv *mover) invite(now unit.Instant, ch *child, first ...wire.Offer) {
 func (mv *mover) tell(now unit.Instant, ch *child) {
 	if ch.lease.MustGo() {
 		mv.sendLeave(now, ch, mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch))
+	}
+}
+
+func (mv *mover) tellAll(now unit.Instant) {
+	for _, ch := range mv.children.list {
+		mv.tell(now, ch)
 	}
 }
 
@@ -73,14 +80,19 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now)
+	unfit := mv.twin != nil && !mv.node.Account.Ledger.Fits()
+	if unfit {
+		mv.twin.children.measure()
+	}
 	if !mv.node.Quitting {
 		mv.node.Account.Ledger.Settle(now)
 	}
-	for _, ch := range cs.list {
-		mv.tell(now, ch)
+	mv.tellAll(now)
+	if unfit { // some of the twin's children may have to go
+		mv.twin.tellAll(now)
 	}
 	// Credit runs out, and a full upload would take a minute to clear a long backlog. So one child at a time moves, if there is room.
-	overfull := cs.Staying() > mv.node.MostFed() || cs.backlogged(now) && cs.Staying() > max(1, mv.node.UsualSlots())
+	overfull := cs.Staying() > mv.node.MostFed() || cs.backlogged(now) && cs.Staying() > cs.slotsWithHeadroom()
 	if overfull && cs.count(func(ch *child) bool { return ch.lease.Leaving() && !ch.suspect() && !ch.lease.MustGo() }) == 0 {
 		mv.moveOne(now)
 	}

@@ -62,7 +62,7 @@ func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs
 func (cs *Children) unused(now unit.Instant) int {
 	free := cs.node.Slots() - len(cs.list)
 	if cs.backlogged(now) {
-		free = min(free, max(1, cs.node.UsualSlots())-len(cs.list))
+		free = min(free, cs.slotsWithHeadroom()-len(cs.list))
 	}
 	if now < cs.doubtedUntil {
 		free = min(free, cs.delivered-cs.Staying())
@@ -73,8 +73,22 @@ func (cs *Children) unused(now unit.Instant) int {
 	return free - len(cs.promises)
 }
 
+// slotsWithHeadroom returns how many children leave the upload that a backlog needs. Among a server's hundreds of small
+// children one is always behind, and a few slots are all that it can use.
+func (cs *Children) slotsWithHeadroom() int {
+	const smallHeadroom = 3
+	n := cs.node
+	if n.Small() {
+		return max(1, n.UsualSlots(), n.Slots()-smallHeadroom)
+	}
+	return max(1, n.UsualSlots())
+}
+
 // room returns the slots that an orphan may have.
 func (cs *Children) room() int { return cs.node.ForOrphans() - cs.node.Account.Booked() }
+
+// roomInNeed returns the slots that a viewer in need may have, which are all that the upload has free.
+func (cs *Children) roomInNeed() int { return cs.node.MostKept() - cs.node.Account.Booked() }
 
 // roomFor returns the slots that an orphan which is not yet in need may have. An open host keeps slots for
 // viewers that nobody else can feed, so those do not go to a viewer of the full picture that has others to turn to.
@@ -133,6 +147,7 @@ func (cs *Children) beyondHelp(now unit.Instant, ch *child) bool {
 }
 
 // catchingUp reports whether a child is late, and has not been for so long that it will stay so. It then needs all the spare upload.
+// A child of the small picture needs so little that no joiner is kept from its first picture for that.
 func (cs *Children) catchingUp(now unit.Instant) bool {
-	return now < cs.lateUntil && now.Sub(cs.lateSince) < tuning.LateChildKeepsAll
+	return !cs.node.Small() && now < cs.lateUntil && now.Sub(cs.lateSince) < tuning.LateChildKeepsAll
 }

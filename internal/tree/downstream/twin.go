@@ -7,13 +7,19 @@ import (
 
 // Pair has the children of d and other, whose nodes are twins, take turns at their one uplink.
 func (d *Downstream) Pair(other *Downstream) {
-	d.twin, d.sender.twin = other, &other.sender
-	other.twin, other.sender.twin = d, &d.sender
-	d.Subtree.twin, other.Subtree.twin = &other.Subtree, &d.Subtree
+	d.setTwin(other)
+	other.setTwin(d)
+}
+
+func (d *Downstream) setTwin(twin *Downstream) {
+	d.twin, d.sender.twin, d.mover.twin, d.Subtree.twin = twin, &twin.sender, &twin.mover, &twin.Subtree
 }
 
 // Unpair undoes Pair, once d has no children.
-func (d *Downstream) Unpair() { d.twin.twin, d.twin.sender.twin, d.twin.Subtree.twin = nil, nil, nil }
+func (d *Downstream) Unpair() {
+	left := d.twin
+	left.twin, left.sender.twin, left.mover.twin, left.Subtree.twin = nil, nil, nil, nil
+}
 
 // Feeds reports whether the node or its twin has children.
 func (d *Downstream) Feeds() bool {
