@@ -20,6 +20,9 @@ const originKeepsFull = 2
 // viewersPerTopSlot is the number of peers in the full tree for which an origin holds on to one full slot, up to half of them.
 const viewersPerTopSlot = 20
 
+// idleServerShare is the least share that a server keeps while the full picture has room enough. It feeds slow lines until the origin has heard of them.
+const idleServerShare = 0.1
+
 // allotment is what the origin has last asked this peer to keep for the small picture.
 type allotment struct {
 	offered   bool      // the origin sends a small picture
@@ -86,6 +89,9 @@ func (n *Node) kept(whole int) int {
 	}
 	if n.allotment.offered && n.Uplink.Declared() && whole >= tuning.ProbedSlots {
 		exact = max(exact, 1) // joiners ask servers first, so those are always in the small tree
+		if !n.Position.Tight {
+			exact = max(exact, idleServerShare*float64(whole))
+		}
 	}
 	return int(exact + n.allotment.lot)
 }

@@ -15,12 +15,6 @@ import (
 )
 
 const (
-	// leastFree is the number of small slots that are kept free for the first who come.
-	leastFree = 4
-	// mostDark bounds the joiners without a picture that room is made for, as a share of the viewers. Anybody can stand in a queue, and never take his place.
-	mostDark = 0.1
-	// growthMemory is about the time over which the growth of the audience is averaged.
-	growthMemory = 3 * time.Second
 	// takesEffect is about how long a new share needs to go down the trees, and the counts that follow from it to come back.
 	takesEffect = 5 * time.Second
 	// gain is the part of the lacking slots that is asked for at once. With more, the share would swing.
@@ -46,17 +40,8 @@ type Tree struct {
 
 // class is the state for the relays that one class of viewers can reach.
 type class struct {
-	settled  float64 // the share that the present counts show
-	arrivals growth  // of its viewers, in both trees
-	overflow growth  // of its small viewers, less the free full slots
-}
-
-// growth follows how fast a count rises, per second.
-type growth struct{ last, rate float64 }
-
-func (g *growth) note(since time.Duration, count float64) {
-	g.rate += (count - g.last - g.rate*since.Seconds()) / growthMemory.Seconds()
-	g.last = count
+	settled float64 // the share that the present counts show
+	forecast
 }
 
 // Round takes both trees' counts, and returns what the bulletins should ask for.
@@ -66,8 +51,8 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 	var wanted, supply [wire.ReachClassCount]float64
 	for c := range wire.ReachClassCount {
 		f, s := &full.Classes[c], &small.Classes[c]
-		wanted[c] = r.wanted(since, c, full, small)
 		supply[c] = float64(f.Fed+f.Free)*perWhole + float64(s.Fed+s.Free)
+		wanted[c] = r.classes[c].wanted(since, r.demandOf(c, full, small), supply[c])
 	}
 	largest := full.largestClass()
 	for c := range wire.ReachClassCount {
@@ -89,24 +74,6 @@ func (r *Reserve) Round(since time.Duration, full, small *Tree) (kept wire.Kept)
 	}
 	kept.Remainder = smallSlot.Times(r.remainders.least(r.Values.LeastRemainder, perWhole))
 	return kept
-}
-
-// wanted returns how many small slots should be free for a class: for its orphans, and for the joiners that the full picture will have no room for.
-func (r *Reserve) wanted(since time.Duration, c wire.ReachClass, full, small *Tree) float64 {
-	onFull, onSmall, dark := float64(full.Classes[c].Viewers), float64(small.Classes[c].Viewers), float64(small.Queued[c])
-	dark = min(dark, leastFree+mostDark*(onFull+onSmall))
-	state, viewers, fullRoom := &r.classes[c], onFull+onSmall+dark, float64(full.Classes[c].Free)
-	state.arrivals.note(since, viewers)
-	state.overflow.note(since, onSmall+dark-fullRoom)
-	if full.Short.Has(c) {
-		fullRoom = 0
-	}
-	spare, ahead, least := r.Values.SmallSpare, r.Values.SmallAhead, 0.0
-	if c == wire.StrictIPv4 {
-		spare, ahead, least = r.Values.StrictSpare, r.Values.StrictAhead, leastFree
-	}
-	coming := min(max(0, min(state.arrivals.rate, state.overflow.rate))*ahead.Seconds(), 4*viewers)
-	return least + dark + spare*onSmall + max(0, spare*onFull+coming-fullRoom)
 }
 
 // steer returns the share to ask for, given the part of the supply that is lacking.
