@@ -67,6 +67,9 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		return
 	}
 	if m, ok := p.Msg.(*wire.Ask); ok && !v.node.Quitting {
+		if v.node.Named {
+			v.node.Conns.AskedAtLink(now, p.Addr, m.Self.Reach)
+		}
 		v.desk.Answer(now, p.Addr, m)
 	}
 	// Without the stream its notes may be old. They are still of use to an origin that has lost its disk.

@@ -14,7 +14,7 @@ import (
 // is a browser too, the Introduce and the Knock carry its own session. If it is a program, the browser connects
 // to it, and sends a Punch over the new connection. So a browser can also be the stranger in a program's test of its reach.
 
-// handshakeBytes is about what a browser sends to open a connection. The node sees none of it, but the stream must leave it room.
+// handshakeBytes is about what a browser sends to open a connection. The node sees none of it, but with two pictures its line may have nothing else to spare.
 const handshakeBytes = 2000
 
 // Carrier is what moves a node's datagrams, if that is more than a UDP socket. Its methods must not block or call back into the node.

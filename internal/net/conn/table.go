@@ -164,7 +164,7 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 	c := &Conn{local: wire.ConnID(name), Peer: peer, state: s, outgoing: s == dialling, dialledAt: now}
 	c.HeardAt = now
 	t.conns[i] = c
-	if t.connector != nil {
+	if t.connector != nil && t.Twin != nil {
 		t.Uplink.Charge(now, handshakeBytes)
 	}
 	return c
@@ -252,7 +252,7 @@ func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 			return
 		}
 		c.remote = p.Remote
-		c.uninvited = t.NAT.Uninvited(now, p.Addr.Addr()) && t.findInBoth(func(o *Conn) bool { return o != c && !o.uninvited && o.Peer.Addr.Addr() == p.Addr.Addr() }) == nil
+		c.uninvited = t.uninvited(now, p.Addr.Addr(), c)
 	}
 	if c.state == unproven {
 		t.sendUnsealed(now, wire.Packet{Addr: p.Addr, Local: c.local, Remote: c.remote, Msg: &wire.Accept{}})

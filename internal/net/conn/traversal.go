@@ -90,6 +90,19 @@ func (t *Table) Described(c *Conn, said wire.Contact) {
 	}
 }
 
+// uninvited reports whether a datagram from a host has come though this process had not sent there. own is its connection, or nil.
+func (t *Table) uninvited(now unit.Instant, host netip.Addr, own *Conn) bool {
+	return t.NAT.Uninvited(now, host) && t.findInBoth(func(c *Conn) bool { return c != own && !c.uninvited && c.Peer.Addr.Addr() == host }) == nil
+}
+
+// AskedAtLink takes a question that has come to the address by which the link names this node.
+// A stranger's shows that the node is open. No other test may, because everybody asks such a node first.
+func (t *Table) AskedAtLink(now unit.Instant, from netip.AddrPort, asker wire.Reach) {
+	if t.uninvited(now, from.Addr(), nil) {
+		t.NAT.ReachedBy(from.Addr(), asker == wire.OverTCP)
+	}
+}
+
 // testerCost orders the neighbours that could send a test. It costs a browser a connection. One without UDP tests
 // only the TCP port, so it is asked only if all are like it.
 func testerCost(peer *wire.Contact) (cost int) {

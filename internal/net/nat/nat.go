@@ -103,10 +103,17 @@ func (r *Reachability) Uninvited(now unit.Instant, host netip.Addr) bool {
 // DialledBy takes a peer that has connected uninvited. One that can reach only open peers shows that this one is open, or was until it restarted.
 // So a server finds that out even if every host in the broadcast was its child.
 func (r *Reachability) DialledBy(peer *wire.Contact) {
-	a := r.facing(peer.Addr.Addr())
+	if strict(peer.Reach) {
+		r.ReachedBy(peer.Addr.Addr(), peer.Reach == wire.OverTCP)
+	}
+}
+
+// ReachedBy takes a stranger that has got through uninvited, which shows that this peer is open.
+func (r *Reachability) ReachedBy(host netip.Addr, overTCP bool) {
+	a, traits := r.facing(host), r.Traits()
 	throughMapping := r.forwarded(a).IsValid() && r.forwarded(a) != a.way.Addr // then it is not known which address the peer dialled
-	if traits := r.Traits(); strict(peer.Reach) && a.way.Addr.IsValid() && a.way.SameFamily(peer.Addr.Addr()) && !throughMapping && !traits.Browser && !traits.OverTCP {
-		a.provedOpen(peer.Reach == wire.OverTCP)
+	if a.way.Addr.IsValid() && a.way.SameFamily(host) && !throughMapping && !traits.Browser && !traits.OverTCP {
+		a.provedOpen(overTCP)
 	}
 }
 

@@ -23,6 +23,9 @@ const viewersPerTopSlot = 20
 // idleServerShare is the least share that a server keeps while the full picture has room enough. It feeds slow lines until the origin has heard of them.
 const idleServerShare = 0.1
 
+// viewersPerRefuge is the number of peers in the full tree for which a server keeps one stream of refuge, up to its share.
+const viewersPerRefuge = 40
+
 // allotment is what the origin has last asked this peer to keep for the small picture.
 type allotment struct {
 	offered   bool      // the origin sends a small picture
@@ -81,7 +84,7 @@ func (n *Node) OwesSmall() bool {
 // kept returns how many of so many whole slots the full node leaves to the small picture. Each viewer rounds by a lot of its own,
 // so that a crowd of small relays keeps the share that is asked for. The origin may be the only relay, so it rounds up.
 func (n *Node) kept(whole int) int {
-	exact := n.allotment.share * float64(whole)
+	exact := min(n.allotment.share*float64(whole), n.worthKeeping(whole))
 	if n.Position.IsRoot() {
 		// The larger the full tree is, the more it needs a broad top, and the more relays there are to carry the small picture.
 		forFull := max(originKeepsFull, min(whole/2, int(n.Position.Audience)/viewersPerTopSlot))
@@ -94,6 +97,16 @@ func (n *Node) kept(whole int) int {
 		}
 	}
 	return int(exact + n.allotment.lot)
+}
+
+// worthKeeping returns how many whole slots small children could fill, before the node has as many children as it takes.
+func (n *Node) worthKeeping(whole int) float64 {
+	const smallPerWhole = 6 // at the usual rates
+	if whole == 0 {
+		return 0
+	}
+	remainder := float64(n.budget())/float64(tuning.Feed(n.Rate, n.Tuning.SafeCost)) - float64(whole)
+	return max(0, float64(n.Limits.MaxChildren-whole)-smallPerWhole*remainder) / (smallPerWhole - 1)
 }
 
 // allotted returns the slots of the node's own picture. The full one has the whole slots that are not kept, and the small one all the rest.
@@ -119,7 +132,7 @@ func (n *Node) refuge() unit.Rate {
 	if !full.Named || !full.allotment.offered || !full.Position.Tight {
 		return 0
 	}
-	return n.budget().Times(n.Tuning.Refuge)
+	return min(n.budget().Times(n.Tuning.Refuge), full.Rate.Times(float64(full.Position.Audience)/viewersPerRefuge))
 }
 
 func (n *Node) twinsChildren() int {
