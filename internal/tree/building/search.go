@@ -160,6 +160,14 @@ func (s *Screen) inBuilding() bool {
 	return s.metAt != 0 || !s.search.apart && s.meetings.refuted == 0 && slices.ContainsFunc(s.search.doors, func(d wire.Door) bool { return !d.Absent })
 }
 
+// silenceBorne returns how long a new screen waits for any directory to answer.
+func (s *Screen) silenceBorne() time.Duration {
+	if s.browser {
+		return visitsBeforeGoing * (tuning.VisitAnswerIn + tuning.ProgramSetup)
+	}
+	return visitsBeforeGoing * tuning.VisitAnswerIn
+}
+
 // hopeless reports whether the screen should stop waiting for its neighbours.
 func (s *Screen) hopeless(now unit.Instant) bool {
 	q, v := &s.search, &s.visits
@@ -175,7 +183,7 @@ func (s *Screen) hopeless(now unit.Instant) bool {
 	case q.heard == 0 && s.metAt != 0:
 		return now.Sub(q.asked) > longest
 	case q.heard == 0: // a line that took long to bring the screen's address may be full of other new screens
-		return now.Sub(q.asked) > max(v.answerTime(now)*visitsBeforeGoing, min(2*q.asked.Sub(q.began), longest))
+		return now.Sub(q.asked) > max(s.silenceBorne(), min(2*q.asked.Sub(q.began), longest))
 	case now.Sub(q.heard) > longest:
 		return true
 	}

@@ -129,7 +129,8 @@ func (v *visits) at(addr netip.AddrPort) int {
 // answerTime returns how long a directory may take to answer.
 func (v *visits) answerTime(now unit.Instant) time.Duration {
 	wait := tuning.VisitAnswerIn
-	if v.s.browser && (v.misses > 1 || !v.present(now)) {
+	asked := v.answeredAt == 0 && len(v.ranked) == 1 // the only directory has just told the screen its address
+	if v.s.browser && v.misses <= len(v.ranked) && (v.misses > 1 || !v.present(now) && !asked) {
 		wait += tuning.ProgramSetup
 	}
 	return max(wait, min(2*v.took, tuning.ListEvery))
@@ -162,7 +163,7 @@ func (v *visits) due(now unit.Instant) unit.Instant {
 	case v.sentAt == 0 || v.called && v.misses == 0:
 		return now
 	case v.misses > 0 && (eager || v.called || v.misses < len(v.ranked) && v.reach < min(len(v.entries), maxDirectories)):
-		wait = min(v.answerTime(now)*time.Duration(1+v.misses/len(v.ranked)), tuning.LastRetry)
+		wait = min(v.answerTime(now)<<min(v.misses/(2*visitsBeforeGoing), 8), tuning.LastRetry)
 	case s.seeking():
 		wait = tuning.RevisitEvery
 	case news && v.misses == 0 && v.present(now) && (v.company || len(s.neighbours) > 0):

@@ -57,7 +57,7 @@ func (s *sharing) round(now unit.Instant) {
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
 	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
 	s.yields = s.yields && affordable
-	if now >= s.claimAt && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
+	if now >= s.claimAt && !s.u.indoors.Pause && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
 		s.nonce, s.claimAt = n.Rand.Uint64(), now.Add(local.ClaimEvery(n.Position.Audience))
 		if s.claims++; s.claims == 1 && n.Position.Audience < tuning.ReserveCrowd { // in case the first is lost
 			s.claimAt = now.Add(tuning.FirstRetry)
