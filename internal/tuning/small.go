@@ -11,8 +11,6 @@ const (
 	WatchingUpload = 100 * unit.Kbps
 	// KeepSmallFor is how long a viewer stays in the small tree with no reason to, in case its new place in the full one does not last.
 	KeepSmallFor = 5 * time.Second
-	// AwaitSmallFor is the longest that the full picture waits for the small one to reach it, which is usually a second or two behind.
-	AwaitSmallFor = 2500 * time.Millisecond
 )
 
 // ForSmall returns the values for a node in the small picture's tree. Its slices come at least four times a second, and so

@@ -1,7 +1,6 @@
 package pictures
 
 import (
-	"cmp"
 	"time"
 
 	"umbra/internal/base/bounded"
@@ -9,7 +8,6 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
-	"umbra/internal/tuning"
 )
 
 // Unused is the small picture's state once the full one has taken its place.
@@ -40,8 +38,7 @@ type screen struct {
 	// The small sink has been told all that it needs up to lastSmall.
 	lastSmall   place
 	smallPlayed bool
-	standsIn    bool         // the small picture has been played since the full one last took over
-	fillUntil   unit.Instant // until when it may still bring the seconds before upAt
+	standsIn    bool // the small picture has been played since the full one last took over
 
 	needed bool     // the full picture is not to be waited for
 	spare  []played // small chunks beyond lastFull, while it is
@@ -100,17 +97,27 @@ func (s *screen) need(needed bool) {
 	s.spare = nil
 }
 
-// advance gives up on the small picture's last seconds when they are overdue, and returns when to call it next.
+// advance does what is due while the small picture stands in, and returns when to call it next.
 func (s *screen) advance(now unit.Instant) unit.Instant {
-	if !s.standsIn || !s.fullShows() {
+	next := unit.Never
+	if s.standsIn && s.fullShows() {
+		next = s.upAt.began.Add(playout.MaxLag - time.Second) // the last second before upAt is too old then
+	}
+	if now >= next {
+		s.retireSmall()
 		return unit.Never
 	}
-	s.fillUntil = cmp.Or(s.fillUntil, now.Add(tuning.AwaitSmallFor))
-	if now < s.fillUntil {
-		return s.fillUntil
+	if !s.standsIn || !waiting(s.smallState) {
+		return next
 	}
-	s.retireSmall()
-	return unit.Never
+	// A new node has taken the place of the one that was playing, and does not know how old the picture is.
+	behindAt := s.lastSmall.began.Add(playout.MaxLag)
+	if now >= behindAt {
+		s.tellSmall(playout.Behind)
+		return next
+	}
+	s.tellSmall(playout.Live)
+	return min(next, behindAt)
 }
 
 // retireSmall ends the small picture's turn, and reports the seconds before upAt that it has not brought.
@@ -118,7 +125,7 @@ func (s *screen) retireSmall() {
 	if s.standsIn {
 		s.reportSmallGap(s.upAt.Seq)
 	}
-	s.standsIn, s.fillUntil, s.lastSmall = false, 0, s.lastFull
+	s.standsIn, s.lastSmall = false, s.lastFull
 	s.tellSmall(Unused)
 }
 
@@ -215,11 +222,8 @@ func (s smallSink) State(state playout.State) {
 	if s.whole != nil {
 		s.whole.State(state)
 	}
-	if s.standsIn && waiting(state) { // a new node has taken the place of one that was playing
-		state = playout.Behind
-	}
 	s.smallState = state
-	if s.standsIn || !s.fullShows() {
+	if s.standsIn && !waiting(state) || !s.standsIn && !s.fullShows() {
 		s.tellSmall(state)
 	}
 }

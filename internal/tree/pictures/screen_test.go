@@ -10,7 +10,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
-	"umbra/internal/tuning"
 )
 
 // recorder writes down what one picture plays: "s4" for its chunk 4, "s4-6" for a gap, and "s:live" for a state.
@@ -44,7 +43,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
 		{"nor does one on another clock", "f4 need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
 		{"nor the last chunks of the run before it", "f4 f2097160 s:live s5 s8", "f4 f2097160 s:live s5 s6-2097159 s:unused"},
-		{"a viewer that has played is never queued again", "s:live s4 s:joining s:queued s9 s:live", "s:live s4 s:behind s5-8 s9 s:live"},
+		{"a viewer that has played is never queued again", "s:live s4 s:joining s:queued wait s9 s:live", "s:live s4 s:behind s5-8 s9 s:live"},
 	} {
 		var got []string
 		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))
@@ -61,7 +60,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 			}
 			switch {
 			case event == "wait":
-				now = now.Add(tuning.AwaitSmallFor)
+				now = now.Add(20 * time.Second)
 			case event == "need":
 				s.need(true)
 			case event[1] == ':':

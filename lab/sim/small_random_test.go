@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	"umbra/lab/check"
+	"umbra/lab/scenario"
+)
+
+// The rules of the slots and promise 4 are judged by totals over many more schedules than a test can play.
+func TestNeitherPictureIsEverWrongThroughTakeoversAndEnds(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{2, 4, 5, 8, 10, 11, 14, 16, 17, 20, 22, 23} // the first that have no archive
+	if testing.Short() || raceDetector {
+		seeds = seeds[:1]
+	}
+	wrong := []string{check.WrongBytes, check.NotRising, check.SilentSkip, check.FalseGap, check.TwoContents, check.OffAir, check.SilentBehind, check.SelfExit}
+	var totals Totals
+	generate := func(i uint64) *scenario.Scenario { return scenario.WithSmall(scenario.RandomOffAir(seeds[i])) }
+	err := RunRandom(t.Context(), generate, 0, len(seeds), runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+		totals.Add(o)
+		for _, v := range o.Report.Violations {
+			if slices.Contains(wrong, v.Kind) {
+				t.Errorf("schedule %d: %v", o.Report.Seed, v)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if totals.Dark > totals.Lost/2 {
+		t.Errorf("the small picture stood in for under half of the lost seconds:\n%v", totals)
+	}
+}
