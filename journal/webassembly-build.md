@@ -38,6 +38,8 @@ Gzipped, on a trial program with the tree and the transport, which took 1.40 MB.
 | The stable sort for checkpoints, which compiles to less code | -6 kB | Yes |
 | xz, with the Go encoder `ulikunitz/xz` | -118 kB, where `xz -9` gives -507 kB | No |
 | zstd, with a decoder in JavaScript | -140 kB, but 195 ms to unpack where gzip takes 29 ms | Yes, once the site had 3 kB left under its limit. With `fzstd` and a window of 2 MB, it went from 1,496,509 to 1,342,635 bytes. It unpacks while it downloads. |
+| Clear the files and line numbers that stack traces show | -83 kB, with zstd | Yes, once the small picture and buildings had taken the site to 1.58 MB |
+| Clear the functions' names too | about -75 kB, with zstd | Yes. A panic in the page still gives its message. For a trace, build without `clearDebugTables`. |
 | Brotli | | No. Chromium's `DecompressionStream` lacks it, and a static host cannot be relied on to send it. The Go encoder gave 1,199 kB in 1 s at level 9, and 1,037 kB in 26 s at level 11, where zstd gave 1,272 kB in 0.4 s. A decoder would bring Brotli's dictionary with it. |
 
 Every figure is gzip's unless it says otherwise. The module is stored packed under a neutral name, and the page unpacks it while it compiles. So it is small on any host, whatever that knows about WebAssembly.

@@ -33,6 +33,7 @@ func shrink(module []byte) ([]byte, error) {
 		}
 		memory, err := initialMemory(body)
 		clearP256Table(memory)
+		clearDebugTables(memory)
 		// One segment, for memory 0, at address 0.
 		joined := append(binary.AppendUvarint([]byte{1, 0, opConst, 0, opEnd}, uint64(len(memory))), memory...)
 		return slices.Concat(before, binary.AppendUvarint([]byte{dataSection}, uint64(len(joined))), joined, rest), err
