@@ -104,8 +104,9 @@ func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Dura
 	c, f := &s.crowding, &s.feeds[picture]
 	sh, small, sure := &c.shares[picture], picture == chunk.Small, now < c.sureUntil[picture]
 	settled := now.Sub(sh.since) > tuning.SettledAfter
-	ownFault := small && c.shares[chunk.Full].since != 0
-	if !f.Choked && !(sure && f.Strained) || small && settled && !f.Late || ownFault {
+	takesBoth := c.shares[chunk.Full].since != 0 && c.shares[chunk.Small].since != 0
+	queued := f.Strained && (now < c.sureUntil[chunk.Small] || sure && !settled && sh.backoff != 0)
+	if !f.Choked && !queued || small && (takesBoth || settled && !f.Late) {
 		sh.pressure = max(0, sh.pressure-passed/2)
 		return
 	}
@@ -119,6 +120,7 @@ func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Dura
 		limit = tuning.SettledBears
 	}
 	switch {
+	case takesBoth: // that alone may fill a line of its own
 	case f.Choked && small:
 		c.felt = wire.AllSqueezed
 	case f.Choked && (f.Fitted || sure): // a full picture that has never fitted shows only that the line is slow

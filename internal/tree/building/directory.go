@@ -106,7 +106,7 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 			fresh.Head.Merit |= wire.AsksOutside
 		}
 		d.list(a, fresh, m.Squeeze)
-		a.describe(now, answer)
+		a.describe(now, m.Line, answer)
 		if fresh.proven && fresh.Spare > 1 && fresh.Head.Merit.Picture() != 0 && !answer.Apart {
 			d.callPhone(now, a)
 		}
@@ -129,11 +129,15 @@ func (d *Directory) at(now unit.Instant, addr netip.AddrPort) *address {
 	return a
 }
 
-// describe tells a visitor how many screens the address has, and how they fare.
-func (a *address) describe(now unit.Instant, m *wire.Doors) {
+// describe tells a visitor how many screens may share its line, and how they fare.
+func (a *address) describe(now unit.Instant, line wire.Line, m *wire.Doors) {
 	unreached, squeezed, starved, yielding := 0, 0, 0, false
 	for i := range a.listings {
 		l := &a.listings[i]
+		if !l.mayShare(line) {
+			continue
+		}
+		m.Screens++
 		if l.Unreached && l.proven {
 			unreached++
 		}
@@ -152,10 +156,10 @@ func (a *address) describe(now unit.Instant, m *wire.Doors) {
 	if now >= a.crowdedUntil {
 		a.squeezed = 0
 	}
-	if squeezed >= max(tuning.LeastSqueezed, len(a.listings)/tuning.SqueezedOneIn) {
+	if squeezed >= max(tuning.LeastSqueezed, int(m.Screens)/tuning.SqueezedOneIn) {
 		a.crowdedUntil, a.squeezed = now.Add(tuning.CrowdedFor), max(a.squeezed, squeezed)
 	}
-	m.Screens, m.Apart, m.Squeezed = uint16(len(a.listings)), unreached > 0, uint16(a.squeezed)
+	m.Apart, m.Squeezed = unreached > 0, uint16(a.squeezed)
 	switch {
 	case a.squeezed > 0 && starved >= tuning.LeastSqueezed && !yielding:
 		m.Squeeze = wire.AllSqueezed
@@ -171,6 +175,9 @@ func (l *listing) life() time.Duration {
 	}
 	return 2 * tuning.LoneVisitEvery
 }
+
+// mayShare reports whether the screen may be on a line. Only programs know theirs.
+func (l *listing) mayShare(line wire.Line) bool { return l.line == 0 || line == 0 || l.line == line }
 
 func (a *address) find(id identity.ID) *listing {
 	if i := slices.IndexFunc(a.listings, func(l listing) bool { return l.ID == id }); i >= 0 {

@@ -36,8 +36,7 @@ func (a *address) doorsFor(now unit.Instant, visit *wire.Visit, random *rand.Ran
 	var found []candidate
 	for i := range a.listings {
 		l := &a.listings[i]
-		otherLine := l.line != 0 && visit.Line != 0 && l.line != visit.Line
-		if l.ID == visit.Self.ID || l.Head.Merit&wire.FeedsIndoors == 0 || otherLine {
+		if l.ID == visit.Self.ID || l.Head.Merit&wire.FeedsIndoors == 0 || !l.mayShare(visit.Line) {
 			continue
 		}
 		company, l.Absent = company || l.Head.Tag != visit.Self.Head.Tag, now.Sub(l.at) > tuning.PresentFor || l.missedAt != 0 && now >= l.missedAt
