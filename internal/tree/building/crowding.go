@@ -12,7 +12,7 @@ import (
 )
 
 // mostOnHearsay bounds the screens in trouble that a directory is believed about, and so how long a lie keeps a screen waiting.
-const mostOnHearsay = 20
+const mostOnHearsay = 30
 
 // crowding shares a line among screens that cannot reach each other. Each that finds the line full gives its picture up for a random time:
 // first those with the full picture, then those that have just come, and last those that have long had the small one.
@@ -90,9 +90,9 @@ func (s *Screen) shareLine(now unit.Instant) {
 		sh.since = cmp.Or(sh.since, now)
 		s.press(now, picture, passed)
 	}
-	// On a crowded line, only a screen whose small picture has long come easily tries for the full one.
+	// On a crowded line, only a screen whose small picture has long come easily tries for the full one, and only if nobody waits.
 	full, small := &c.shares[chunk.Full], &c.shares[chunk.Small]
-	easy := small.since != 0 && now.Sub(max(small.since, small.strainedAt)) > tuning.SettledAfter
+	easy := small.since != 0 && now.Sub(max(small.since, small.strainedAt)) > tuning.SettledAfter && now >= c.sureUntil[chunk.Small]
 	if now < c.sureUntil[chunk.Full] && full.since == 0 && !full.barred && !easy {
 		s.bar(now, chunk.Full, c.squeezed)
 	}

@@ -21,6 +21,8 @@ const (
 	maxListings = 320
 	// generation is how many listings are made before those that have not been renewed since the last generation are dropped.
 	generation = 1 << 15
+	// smallsPerFull is about how many small pictures fit in the room of a full one.
+	smallsPerFull = 6
 	// directoryBurst is how much of its rate a directory may send at once, as when a whole school starts at the bell.
 	directoryBurst = 4 * time.Second
 	// leastDirectoryRate applies while the node's upload is unknown or low.
@@ -131,7 +133,7 @@ func (d *Directory) at(now unit.Instant, addr netip.AddrPort) *address {
 
 // describe tells a visitor how many screens may share its line, and how they fare.
 func (a *address) describe(now unit.Instant, line wire.Line, m *wire.Doors) {
-	unreached, squeezed, starved, yielding := 0, 0, 0, false
+	unreached, squeezed, starved, full := 0, 0, 0, 0
 	for i := range a.listings {
 		l := &a.listings[i]
 		if !l.mayShare(line) {
@@ -141,15 +143,14 @@ func (a *address) describe(now unit.Instant, line wire.Line, m *wire.Doors) {
 		if l.Unreached && l.proven {
 			unreached++
 		}
+		if l.Head.Merit.Picture() == wire.GetsFull && now.Sub(l.at) < tuning.LastCompanyVisit {
+			full++
+		}
 		if l.squeeze == wire.NoSqueeze || now.Sub(l.squeezedAt) > tuning.SqueezedTogether {
 			continue
 		}
 		squeezed++
-		switch {
-		case now.Sub(l.squeezedAt) > tuning.PresentFor:
-		case l.squeeze == wire.FullSqueezed:
-			yielding = true
-		case now.Sub(l.squeezedAt) < tuning.ListEvery:
+		if l.squeeze == wire.AllSqueezed && now.Sub(l.squeezedAt) < tuning.PresentFor {
 			starved++
 		}
 	}
@@ -161,7 +162,7 @@ func (a *address) describe(now unit.Instant, line wire.Line, m *wire.Doors) {
 	}
 	m.Apart, m.Squeezed = unreached > 0, uint16(a.squeezed)
 	switch {
-	case a.squeezed > 0 && starved >= tuning.LeastSqueezed && !yielding:
+	case a.squeezed > 0 && starved >= tuning.LeastSqueezed+smallsPerFull*full: // those that have the full picture give way first
 		m.Squeeze = wire.AllSqueezed
 	case a.squeezed > 0:
 		m.Squeeze = wire.FullSqueezed

@@ -324,6 +324,9 @@ func (f *finder) farBehind(now unit.Instant) bool {
 
 // maySkip reports whether the viewer gives up the slices that a peer lacks, to have its newer ones.
 func (f *finder) maySkip(now unit.Instant) bool {
+	if f.u.indoors.mustSkip(now) {
+		return true
+	}
 	return f.active && f.intent == wire.Need && f.u.player.Lateness(now) > tuning.SkipAfter+f.u.line.repairTime()
 }
 

@@ -131,6 +131,11 @@ func (in *indoors) dialFeeder(now unit.Instant) {
 	in.dialAt, f.pauseUntil = now.Add(tuning.RedialAfter), 0
 }
 
+// mustSkip reports whether the viewer has come indoors far behind. Its neighbours may have begun later than it stopped, and nobody else is asked.
+func (in *indoors) mustSkip(now unit.Instant) bool {
+	return in.StayIn && !in.fed && in.u.finder.active && in.u.finder.farBehind(now)
+}
+
 // waitCause returns why a viewer that is kept off the line has no picture.
 func (in *indoors) waitCause() WaitCause {
 	if in.Barred || in.SlowLine {
