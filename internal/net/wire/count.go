@@ -12,6 +12,7 @@ type People struct {
 // Picture is how well the stream played for the people who are watching or behind.
 type Picture struct {
 	Lost   uint32 // seconds of the show that they found, in this second, they will never get
+	Filled uint32 // lost seconds that they found, in this second, the other picture had played
 	LagSum time.Duration
 	MaxLag time.Duration
 }
@@ -38,12 +39,16 @@ func (m *Tally) code(c *coder) {
 	u32(c, &m.Watching)
 	u32(c, &m.Behind)
 	u32(c, &m.Queued)
-	u32(c, &m.Lost)
+	u24(c, &m.Lost)
+	u24(c, &m.Filled)
 	scaled(c, &m.LagSum, LagStep, 4)
 	scaled(c, &m.MaxLag, LagStep, 2)
-	u32(c, &m.TooSlow)
-	u32(c, &m.OutOfReach)
+	u24(c, &m.TooSlow)
+	u24(c, &m.OutOfReach)
 }
+
+// u24 codes a number of up to MaxCount.
+func u24(c *coder, v *uint32) { number(c, v, 3) }
 
 // MaxTallies bounds the tallies in a Count, and the batches in an Ask.
 const MaxTallies = 8

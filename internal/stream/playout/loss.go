@@ -1,10 +1,14 @@
 package playout
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
 )
+
+// keptBegins is more chunks than one picture plays before the other knows that it has lost the first of them.
+const keptBegins = 12
 
 // LossMeter finds the seconds of the show that a player will never get, as soon as that is certain.
 // A gap is reported only when the next chunk comes, which for a viewer that is cut off may be never.
@@ -13,6 +17,9 @@ type LossMeter struct {
 	chunks  int
 	readAt  unit.Instant
 	settled unit.Instant // on the local clock: the show before this was played, or has been counted as lost
+
+	unfilled int          // lost seconds that Filled has not returned
+	compared unit.Instant // when the last of the other picture's chunks that it has looked at began
 }
 
 // Read returns the seconds that were lost since the last call, which should be about a second ago.
@@ -36,6 +43,25 @@ func (m *LossMeter) Read(now unit.Instant, p *Player) (lost int) {
 		lost = max(0, int((now.Sub(m.settled)-giveUpAfter+time.Second)/time.Second))
 		m.settled = m.settled.Add(time.Duration(lost) * time.Second)
 	}
-	m.readAt = now
+	m.readAt, m.unfilled = now, m.unfilled+lost
 	return lost
+}
+
+// Filled returns how many of the seconds that Read has found lost were played in the viewer's other picture. It returns each only once.
+func (m *LossMeter) Filled(p *Player) (filled int) {
+	if p.other == nil || !p.Admitted() {
+		return 0
+	}
+	for _, began := range p.other.begins {
+		if began <= m.compared || began.Add(midChunk) > m.settled {
+			continue
+		}
+		m.compared = began
+		played := slices.ContainsFunc(p.begins, func(own unit.Instant) bool { return own.Sub(began).Abs() < midChunk })
+		if !played && began > p.begins[0] && filled < m.unfilled {
+			filled++
+		}
+	}
+	m.unfilled -= filled
+	return filled
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
@@ -67,7 +68,8 @@ type Player struct {
 	beganBy   unit.Instant  // the latest that it can have begun, if its run has not told the time, and otherwise zero
 	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
-	newRunAt  unit.Instant // when the first slice of the present clock came
+	begins    []unit.Instant // what Began was for each of the last chunks
+	newRunAt  unit.Instant   // when the first slice of the present clock came
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -295,6 +297,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.beganBy = now.Add(-max(2*midChunk, p.Store.tip.Time.Sub(c.Time)))
 	}
 	p.Chunks++
+	p.begins = bounded.Push(p.begins, p.Began(), keptBegins)
 	p.recent.Add(c)
 	p.sink.Play(c)
 }

@@ -21,7 +21,7 @@ type Seconds struct {
 	Owed   uint64 // one for each person who was there, in the queue or not
 	Lost   uint64 // those spent in the queue, and those that an admitted viewer never got
 	Queued uint64 // of Lost
-	Small  uint64 // of Queued, those that were played in the small picture
+	Small  uint64 // of Lost, those that were played in the small picture
 }
 
 func (s *Seconds) add(more Seconds) {
@@ -33,9 +33,10 @@ func (s *Seconds) add(more Seconds) {
 func (s Seconds) LostShare() float64 { return min(1, float64(s.Lost)/float64(max(s.Owed, 1))) }
 
 // DarkShare is LostShare with the small picture's seconds counted as played.
-func (s Seconds) DarkShare() float64 {
-	return Seconds{Owed: s.Owed, Lost: s.Lost - s.Small}.LostShare()
-}
+func (s Seconds) DarkShare() float64 { return Seconds{Owed: s.Owed, Lost: s.dark()}.LostShare() }
+
+// dark allows for a span that has the news that a second was filled, but not the earlier news that it was lost.
+func (s Seconds) dark() uint64 { return s.Lost - min(s.Small, s.Lost) }
 
 // GapShare is LostShare with the queue left out.
 func (s Seconds) GapShare() float64 {
@@ -52,7 +53,7 @@ type Quality struct {
 // AddQueue adds the seconds of the small picture's tree, whose viewers spent them all waiting for this picture.
 func (q *Quality) AddQueue(others Quality) {
 	queued := func(s Seconds) Seconds {
-		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.Lost, s.Owed)}
+		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.dark(), s.Owed)}
 	}
 	q.Recent.add(queued(others.Recent))
 	q.Total.add(queued(others.Total))
@@ -79,6 +80,7 @@ func (t *Total) Settle(now unit.Instant, onAir bool) {
 		}
 		l.closed[l.next%RecentSeconds], l.people[l.next%RecentSeconds] = closed, people
 		l.total.add(closed)
+		l.total.Small = min(l.total.Small, l.total.Lost)
 	}
 	if onAir {
 		l.onAir[second%wire.MaxTallies] = second
@@ -89,7 +91,8 @@ func (t *Total) secondsOf(second uint32) Seconds {
 	p := t.tallyOf(second)
 	people := uint64(admitted(p.People))
 	// What was lost is reported later, perhaps after the source has stopped.
-	s := Seconds{Lost: min(uint64(p.Lost), people*uint64(MostLostAtOnce))}
+	most := people * uint64(MostLostAtOnce)
+	s := Seconds{Lost: min(uint64(p.Lost), most), Small: min(uint64(p.Filled), most)}
 	if t.ledger.onAir[second%wire.MaxTallies] == second {
 		s.add(Seconds{Owed: people + uint64(p.Queued), Lost: uint64(p.Queued), Queued: uint64(p.Queued)})
 	}

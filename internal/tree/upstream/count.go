@@ -19,6 +19,7 @@ type counter struct {
 	person   bool
 	losses   playout.LossMeter
 	untold   uint32       // seconds that were lost, and are not in a count yet
+	filled   uint32       // likewise, the lost seconds that the other picture played
 	passedAt unit.Instant // when counts last went to a parent or to the origin
 	repeatAt unit.Instant
 
@@ -60,15 +61,18 @@ func (c *counter) speaks(now unit.Instant) bool {
 func (c *counter) countSelf(now, origin unit.Instant) {
 	self, player := c.self(now), c.u.player
 	var picture wire.Picture
-	if lost := c.losses.Read(now, player); self.Watching+self.Behind > 0 {
+	lost := c.losses.Read(now, player)
+	filled := c.losses.Filled(player)
+	if self.Watching+self.Behind > 0 {
 		lag := player.Lag(now)
 		if player.State() == playout.Live {
 			lag = max(lag, min(player.Lateness(now), playout.MaxLag)) // it grows from the moment that the stream stops
 		}
 		// A gap is known all at once. It is told a second at a time, so that nobody loses more of a span than it was owed.
 		c.untold += min(uint32(lost), census.MostLostAtOnce)
-		picture = wire.Picture{Lost: min(c.untold, 1), LagSum: lag, MaxLag: lag}
-		c.untold -= picture.Lost
+		c.filled += min(uint32(filled), census.MostLostAtOnce)
+		picture = wire.Picture{Lost: min(c.untold, 1), Filled: min(c.filled, 1), LagSum: lag, MaxLag: lag}
+		c.untold, c.filled = c.untold-picture.Lost, c.filled-picture.Filled
 	}
 	c.relay.CountPlaying(origin, self, picture)
 	if self.Queued > 0 {

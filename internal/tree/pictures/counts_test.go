@@ -1,0 +1,50 @@
+package pictures
+
+import (
+	"fmt"
+	"testing"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/census"
+)
+
+func (h *home) counted() census.Seconds { return h.origin.Status(h.now).Origin.Quality.Total }
+
+func TestSecondsThatTheSmallPictureFilledAreNotCountedAsDark(t *testing.T) {
+	for _, outage := range []float64{6, 7, 8, 9, 12, 20} {
+		t.Run(fmt.Sprint(outage, " s"), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.run(10)
+			h.cutsFull = true
+			h.run(outage)
+			h.cutsFull = false
+			h.run(35)
+			h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
+			if got := h.counted(); got.Small != got.Lost || outage > 8 && got.Lost == 0 {
+				t.Errorf("the origin counted %+v", got)
+			}
+		})
+	}
+}
+
+func TestSecondsThatNeitherPictureBroughtAreCountedAsDark(t *testing.T) {
+	for _, fullLater := range []float64{0, 10} {
+		t.Run(fmt.Sprint("the full picture returns ", fullLater, " s after the small one"), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.run(10)
+			first := h.viewer.Played() + 1 - uint64(len(h.seconds))
+			h.cutsFull = true
+			for range 1200 { // nothing arrives for 12 s
+				h.run(0.01)
+				h.inFlight = nil
+			}
+			h.run(fullLater)
+			h.cutsFull = false
+			h.run(40)
+			dark := int(h.viewer.Played()+1-first) - len(h.seconds)
+			if got := h.counted(); dark == 0 || int(got.Lost-got.Small) != dark {
+				t.Errorf("%d seconds were dark, and the origin counted %+v", dark, got)
+			}
+		})
+	}
+}
