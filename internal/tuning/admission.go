@@ -31,6 +31,8 @@ const (
 	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond
 	AnswersAtOnce = 16
+	// An entry peer that relays both pictures may have no upload to spare, and still spends LeastJoinerShare on each one's answers.
+	LeastJoinerShare = 0.01
 	// A host that has had a whole burst more than one of FairHosts would get may use only one part in GreedyBurstPart of the burst.
 	// Its referrals take as much again, which leaves a third for whole answers to the others.
 	FairHosts       = 16
@@ -103,6 +105,8 @@ const (
 const (
 	// A joiner gives the small picture SmallJoinPatience to come, before it asks for the full one again.
 	SmallJoinPatience = 10 * time.Second
+	// HurryAfter is how long a joiner tries relays behind NATs before it asks for an open one. Nine in ten have a parent by then.
+	HurryAfter = 3300 * time.Millisecond
 	// OpeningsPerRound bounds the permits that one node sends down the small picture's tree.
 	OpeningsPerRound = 256
 	// OpeningTime is how long an opening takes to reach a waiter, and the waiter to reach the relay.

@@ -71,6 +71,9 @@ func (d *Desk) share() unit.Rate {
 	if d.Gate == nil {
 		rate = min(upload.Times(2*tuning.JoinerShare), d.Subtree.SpareUpload()/2)
 	}
+	if d.Node.Twin != nil {
+		rate = max(rate, upload.Times(tuning.LeastJoinerShare))
+	}
 	return max(rate, tuning.StrangerFloor)
 }
 

@@ -57,9 +57,10 @@ type asker struct {
 	brought       bool           // its last question for a place said that it brings room
 	wasOpen       bool           // and that anyone can reach it
 
-	toldOfSmall bool           // an answer has said that there is a small picture
-	smallAt     netip.AddrPort // the last entry peer that said that it is in that picture's tree
-	spread      bool           // the question to the origin has been put off once
+	toldOfSmall          bool           // an answer has said that there is a small picture
+	smallAt              netip.AddrPort // the last entry peer that said that it is in that picture's tree
+	hurriedOnce, hurried bool           // the next question is for open relays
+	spread               bool           // the question to the origin has been put off once
 
 	// From the last answer.
 	answered, queued bool
@@ -268,8 +269,12 @@ func (a *asker) followTwin(full *asker) {
 			a.entries = append(a.entries, entry)
 		}
 	}
-	if full.smallAt.IsValid() {
-		a.putFirst(full.smallAt)
+	a.putFirstIfValid(full.smallAt)
+}
+
+func (a *asker) putFirstIfValid(entry netip.AddrPort) {
+	if entry.IsValid() {
+		a.putFirst(entry)
 	}
 }
 
@@ -281,7 +286,8 @@ func (a *asker) send(now unit.Instant, q question) {
 		Slots: uint16(a.bringing(now)),
 	}
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
-	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
+	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 || a.hurried && q.purpose == wire.ToJoin {
+		a.hurried = false
 		m.Self = nat.AtWorst(m.Self)
 	}
 	if q.purpose == wire.ToRestock {
@@ -367,7 +373,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		a.answeredFrom, a.answeredAt = q.to, now
 		u.counter.onWelcome(m)
 	}
-	a.toldOfSmall = m.Small != wire.NoSmall || a.toldOfSmall && m.Verdict == wire.Referred
+	a.toldOfSmall = m.Small != wire.NoSmall || a.toldOfSmall
 	if m.Small == wire.SmallHere && m.Verdict != wire.Referred && !q.toOrigin {
 		a.smallAt = q.to
 	}
@@ -519,12 +525,26 @@ func (a *asker) checkAddress(now unit.Instant) {
 	}
 }
 
+// hurry has a joiner that has been without any picture for too long ask once for open relays, which are the quickest to reach.
+func (a *asker) hurry(now unit.Instant) {
+	u, f := a.u, &a.u.finder
+	if !u.node.Small() || a.hurriedOnce || !f.active || f.intent != wire.Join || f.hasAsked() || !u.counter.person || !u.twin.claim.newcomer() {
+		return
+	}
+	if now.Sub(u.twin.asker.born) >= tuning.HurryAfter && len(f.attempts) > 0 {
+		a.hurriedOnce, a.hurried = true, true
+		a.putFirstIfValid(a.smallAt)
+		a.entry = turn{due: now}
+	}
+}
+
 // round marks a joiner that has waited long as queued. One that has more to offer than it last said asks at once.
 func (a *asker) round(now unit.Instant) {
 	n := a.u.node
 	if purpose, _ := a.purpose(); a.queued && purpose == wire.ToJoin && a.u.claim.reported(now, n.SafeSlots()) > 0 && (!a.brought || !a.wasOpen && n.Conns.NAT.Open()) && a.firstOpen == 0 {
 		a.skipQueue(now)
 	}
+	a.hurry(now)
 	if main, other := n.Conns.NAT.Doubted(); main || other {
 		a.checkAddress(now)
 	}

@@ -53,7 +53,7 @@ func (s *standing) quiet(now unit.Instant) bool {
 		return false
 	}
 	// An opening is chosen for a whole class, and may not suit this viewer. A small audience can afford to ask for one that does.
-	return s.backoff == 0 || u.twin.node.Position.Audience >= tuning.SmallAudience
+	return s.backoff == 0 && u.finder.intent == wire.Join || u.twin.node.Position.Audience >= tuning.SmallAudience
 }
 
 // wantsPlace reports whether the viewer would take an opening now.
