@@ -128,7 +128,7 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 // uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
 // Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
-	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen
+	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen || w.twin.slots == 0
 	return w.quitting || w.leases.count(func(l *lease) bool {
 		// Beside a twin, the slots also rise as its children are sent away, so only the upload itself shows what has gone.
 		return l.slots > s.SafeSlots && alone || l.upload > s.Upload && (l.slots > s.SafeSlots || w.twin != nil)

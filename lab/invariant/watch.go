@@ -61,6 +61,7 @@ type Watch struct {
 	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
 	overSince   unit.Instant // zero while its children fit its upload
 	fittedAt    unit.Instant // when its children last fitted its slots
+	slots       int          // its safe ones, at the last look
 	twinsThen   int          // the children that its twin had then
 	tookOrphan  bool         // since then, it has taken a viewer that had to move
 	shortages   int          // the children that it has sent away
@@ -174,7 +175,7 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 		}
 	}
 	w.leases.follow(s)
-	w.rate = s.Rate
+	w.rate, w.slots = s.Rate, s.SafeSlots
 	if s.Origin.Run != 0 {
 		w.room = s.SafeSlots - len(s.Children) - heldSlots
 	}

@@ -136,6 +136,9 @@ func (s *screen) reportSmallGap(next uint64) {
 }
 
 func (s *screen) tellSmall(state playout.State) {
+	if s.fullShows() && state != playout.Live { // the small picture's trouble is no longer the viewer's
+		state = Unused
+	}
 	if state != s.told {
 		s.told = state
 		s.small.State(state)
@@ -147,7 +150,7 @@ func (s *screen) noteFull(c played) {
 	switch {
 	case s.fullShows() && chunk.Follows(s.lastFull.Seq, c.Seq):
 		s.lastFull = c.at
-	case c.Flags&chunk.Keyframe != 0 && s.lastSmall.precedes(c.at):
+	case s.takesOver(c):
 		first := !s.fullShows() && !s.smallPlayed
 		if s.fullShows() {
 			s.retireSmall()
@@ -156,7 +159,13 @@ func (s *screen) noteFull(c played) {
 		if first || chunk.Follows(s.lastSmall.Seq, c.Seq) {
 			s.retireSmall()
 		}
+		s.tellSmall(s.told)
 	}
+}
+
+// takesOver reports whether a player can change to the full picture at a chunk. One on a new clock is believed, since that may not have told the time yet.
+func (s *screen) takesOver(c played) bool {
+	return c.Flags&chunk.Keyframe != 0 && (s.lastSmall.precedes(c.at) || c.Run != s.lastSmall.run && c.Seq > s.lastSmall.Seq)
 }
 
 func (s *screen) offerSmall(c played) {

@@ -44,6 +44,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"nor does one on another clock", "f4 need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
 		{"nor the last chunks of the run before it", "f4 f2097160 s:live s5 s8", "f4 f2097160 s:live s5 s6-2097159 s:unused"},
 		{"a viewer that has played is never queued again", "s:live s4 s:joining s:queued wait s9 s:live", "s:live s4 s:behind s5-8 s9 s:live"},
+		{"nor behind while the full picture plays", "s:live s4 s:behind f20", "s:live s4 s:behind f20 s:unused"},
 	} {
 		var got []string
 		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))
