@@ -15,8 +15,6 @@ type Account struct {
 	Cost unit.Rate
 	// Slots is how many children the node takes for good, with its margins. The node sets it.
 	Slots int
-	// Alone is what Slots would be if no other account had leases. When it falls below what it was at a grant, the upload has really gone.
-	Alone int
 	// Shortages counts the evictions.
 	Shortages int
 
@@ -61,7 +59,7 @@ func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, hold
 	case rank.Claim == Plain && terms == OnCredit:
 		rank.Claim = Borrowed
 	}
-	l.account, l.rank, l.terms, l.since, l.fitted = a, rank, terms, now, a.Alone
+	l.account, l.rank, l.terms, l.since, l.fitted, l.budget = a, rank, terms, now, a.Slots, a.Ledger.Budget.Rate
 	a.Ledger.leases = append(a.Ledger.leases, l)
 	a.leases++
 	switch terms {

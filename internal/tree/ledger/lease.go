@@ -52,6 +52,7 @@ type Lease struct {
 	since      unit.Instant
 	terms      Terms
 	fitted     int          // the leases of its cost that the budget held at the grant
+	budget     unit.Rate    // at the grant
 	intrudes   bool         // the child climbed for a place that did not come free. Whatever its size, it is the one to go.
 	searchedAt unit.Instant // when a search last had its full time, or zero
 

@@ -159,10 +159,12 @@ func (a *Account) nextToGo() *Lease {
 	return cmp.Or(b.lowest(func(l *Lease) bool { return l.account == a && l.rank.Claim == Joining && l.booked() }), viewer)
 }
 
-// noteGone marks the accounts whose nodes have fewer slots than when they took one of their children.
+// noteGone marks the accounts whose upload has really gone: they have fewer slots than at one of their grants, because the budget has fallen.
 func (b *Ledger) noteGone() {
 	for _, a := range b.accounts {
-		a.gone = !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool { return l.account == a && a.Alone < l.fitted })
+		a.gone = !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool {
+			return l.account == a && a.Slots < l.fitted && (b.Budget.Rate < l.budget || b.Budget.Most < l.fitted)
+		})
 	}
 }
 

@@ -26,7 +26,6 @@ func (b *Ledger) setRate(rate unit.Rate) {
 	b.Budget = Budget{Rate: rate, Most: 100}
 	for _, a := range b.accounts {
 		a.Slots = int(rate / a.Cost)
-		a.Alone = a.Slots
 	}
 }
 

@@ -108,8 +108,7 @@ func (n *Node) MostFed() int {
 // UpdateAccount gives the ledger the present budget, and the present cost of a child.
 func (n *Node) UpdateAccount() {
 	a := n.Account
-	a.Cost = tuning.Feed(n.Rate, n.Tuning.FullCost)
-	a.Slots, a.Alone = n.MostKept(), max(n.Limits.MinSlots, n.slotsBeside(0, n.safeCost()))
+	a.Cost, a.Slots = tuning.Feed(n.Rate, n.Tuning.FullCost), n.MostKept()
 	a.Ledger.Budget = ledger.Budget{Least: n.Full().Limits.MinSlots, Most: n.Allowed(n.Limits.MaxChildren), Unsure: n.Uplink.Unsure()}
 	if !n.Conns.NAT.Traits().OverTCP {
 		a.Ledger.Budget.Rate = n.budget()

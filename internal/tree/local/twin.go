@@ -20,8 +20,9 @@ const originKeepsFull = 2
 // viewersPerTopSlot is the number of peers in the full tree for which an origin holds on to one full slot, up to half of them.
 const viewersPerTopSlot = 20
 
-// idleServerShare is the least share that a server keeps while the full picture has room enough. It feeds slow lines until the origin has heard of them.
-const idleServerShare = 0.1
+// leastServerShare is the least share that a server keeps. Joiners ask servers first, and a rush or a crowd of slow lines
+// lives on this for the seconds until the origin has counted it.
+const leastServerShare = 0.1
 
 // viewersPerRefuge is the number of peers in the full tree for which a server keeps one stream of refuge, up to its share.
 const viewersPerRefuge = 40
@@ -91,10 +92,7 @@ func (n *Node) kept(whole int) int {
 		return max(0, min(int(math.Ceil(exact)), whole-forFull))
 	}
 	if n.allotment.offered && n.Uplink.Declared() && whole >= tuning.ProbedSlots {
-		exact = max(exact, 1) // joiners ask servers first, so those are always in the small tree
-		if !n.Position.Tight {
-			exact = max(exact, idleServerShare*float64(whole))
-		}
+		exact = max(exact, leastServerShare*float64(whole))
 	}
 	return int(exact + n.allotment.lot)
 }

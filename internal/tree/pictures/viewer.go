@@ -97,7 +97,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 	}
 	unneeded := now.Sub(v.neededAt) > tuning.KeepSmallFor
 	v.viewer.Retire(unneeded)
-	if unneeded && !v.viewer.HasChildren() {
+	if unneeded && (!v.viewer.HasChildren() || v.Full.Narrow()) { // a narrow line cannot wait for them
 		v.small.Quit(now)
 	}
 }
