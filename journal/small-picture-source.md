@@ -46,6 +46,10 @@ A chunk's last 43 ms of sound therefore travel in the next chunk, under their tr
 So a keyframe is sent when the last one has been paid for, and a viewer can start only there. The chunks between hold pictures of about 20 bytes that say "nothing has changed", which umbra writes itself.
 There are 15 of those a second, because decoders hold a few pictures back. ffmpeg decodes each to the keyframe's exact pixels. Chromium and Firefox played one stream of thinned, encoded, full and black chunks through the page's feed without an error or a stall.
 
+**Thinning must not repeat a keyframe.** At first the newest keyframe was sent again whenever the rate allowed, so that joiners could start sooner. That leaked video from off air.
+An origin that was cut off signed a keyframe during an end that it had not heard of. Viewers refused that chunk by its number, but got its keyframe in the small chunks after the reopening. It happened in 3 of 4 such splits on real programs, also with a working ffmpeg, since a chunk after a gap is thinned.
+Forgetting the keyframe when word of an end comes would not be enough, because small chunks that repeat it may have been signed already. So a small chunk now holds no picture but its own second's. A joiner waits for a keyframe, as on the full picture.
+
 **When even that fails.** A recovery point cannot be shown by itself, and a keyframe may be over 4 s of the rate. The picture is then black, and the sound goes on.
 Sound that takes over three quarters of the rate is left out. Each chunk says how it was made and why, so that the origin can warn its operator.
 

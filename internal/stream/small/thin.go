@@ -3,6 +3,7 @@ package small
 import (
 	_ "embed"
 	"iter"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -10,44 +11,58 @@ import (
 	"umbra/internal/stream/media"
 )
 
-// mostSoundShare is the share of the rate up to which thinning keeps the full picture's sound, which it cannot make smaller.
-const mostSoundShare = 0.75
+const (
+	// mostSoundShare is the share of the rate up to which thinning keeps the full picture's sound, which it cannot make smaller.
+	mostSoundShare = 0.75
+	// nearlyPaid is the debt, as time at the rate, with which a keyframe is still taken. The next may be seconds away.
+	nearlyPaid = 500 * time.Millisecond
+	// mostUnfit is how many keyframes in a row may prove unfit before black replaces the picture that stands. By then that is old, and joiners need a keyframe.
+	mostUnfit = 2
+)
 
-// thinner makes small chunks without decoding anything. The zero value starts with a keyframe.
+// thinner makes small chunks without decoding anything. The zero value has made none yet.
+//
+// A small chunk never holds a picture of another second. That second may prove to be from off air, and viewers refuse chunks by their numbers.
 type thinner struct {
-	method Method // of the picture that stands; empty if there is none
+	began  bool
+	method Method // of the picture that stands; empty if none can
 	still  elementary.Still
-	// ahead says that the picture that stands is an encoded one, and newer than the full picture's last keyframe.
-	ahead bool
+	unfit  int // the full picture's keyframes since then that were too large, or cannot be shown by themselves
 	// The sound since the last break, whose mean rate decides whether it is kept.
 	soundBytes, soundFrames int
 }
 
-// thinnerAfter returns a thinner that holds an encoded chunk's last picture until there is a newer keyframe, so that the show never goes back.
+// thinnerAfter returns a thinner that holds an encoded chunk's last picture.
 func thinnerAfter(encoded media.Content, s second) thinner {
 	still, ok := elementary.StillAfter(encoded.Video[0], encoded.Video)
 	if !ok || encoded.Settings.Audio != s.settings.Audio {
-		return thinner{}
+		return thinner{began: true}
 	}
-	return thinner{method: Thinned, still: still, ahead: true}
+	return thinner{began: true, method: Thinned, still: still}
 }
 
 // choices yields what the next chunk could hold, best first. The thinner goes on from the last one yielded.
-// A keyframe comes whenever the last one has been paid for, even the same one again, because viewers can start only there.
+// The full chunk's keyframe is taken if the last one has nearly been paid for.
 func (t *thinner) choices(s second, b budget) iter.Seq[media.Content] {
 	return func(yield func(media.Content) bool) {
-		if !s.continues || t.ahead && s.Settings != nil {
-			*t = thinner{}
-		}
-		sound, standing := t.sound(s, b), *t
 		still, canShow := elementary.NewStill(s.keyframe)
-		if canShow && !t.ahead && (b.debt == 0 || t.method == "") {
+		switch {
+		case s.Settings != nil && !s.continues:
+			*t = thinner{}
+		case s.Settings == nil && !t.began && canShow:
+			// This is a takeover. Players skip such a chunk, and keep the other origin's last picture rather than turn black.
 			t.method, t.still = Thinned, still
-			if !yield(t.content(s, &s.settings, s.keyframe.Data, sound)) {
+		}
+		t.began = true
+		sound, standing := t.sound(s, b), *t
+		if s.Settings != nil && (b.debt <= b.rate.Bytes(nearlyPaid) || t.method == "") {
+			t.method, t.still, t.unfit = Thinned, still, 0
+			if canShow && !yield(t.content(s, s.Settings, s.keyframe.Data, sound)) {
 				return
 			}
+			t.unfit = standing.unfit + 1
 		}
-		if standing.method != "" {
+		if standing.method == Thinned && t.unfit <= mostUnfit {
 			t.method, t.still = standing.method, standing.still
 			held := t.content(s, nil, nil, sound)
 			if !yield(held) || !yield(media.Content{Video: held.Video}) {

@@ -1,6 +1,7 @@
 package small
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -88,5 +89,38 @@ func TestThePictureDoesNotGoBackWhenFFmpegFailsBetweenKeyframes(t *testing.T) {
 	shown := timesShown(t, fileOf(t, made))
 	if !slices.IsSorted(shown) || slices.Max(shown) < 1.9 {
 		t.Errorf("the pictures are of the times %v", shown)
+	}
+}
+
+func TestNoThinnedChunkHoldsAPictureOfAnotherSecond(t *testing.T) {
+	t.Parallel()
+	full := show(t, 5, 10, "-g 40")
+	full[2] = media.Content{} // a time off air
+	made := shrink(t, noFFmpeg, testRate, full)
+	for _, c := range made[1:] {
+		if bytes.Contains(c.Bytes, full[0].Video[0].Data) {
+			t.Errorf("second %d has the first one's keyframe", c.Header.Seq-firstSeq)
+		}
+	}
+	wantMethods(t, made, Thinned)
+	if !bytes.Contains(made[3].Bytes, full[4].Video[0].Data) {
+		t.Error("the next keyframe is not shown")
+	}
+
+	backup, afterTakeover := collecting(t, noFFmpeg)
+	backup.Follow(signed(t, full)[0])
+	backup.Add(signed(t, full)[1])
+	if c := <-afterTakeover; c.Header.Flags == chunk.Keyframe {
+		t.Errorf("a takeover between keyframes begins with a %s one", c.Method)
+	}
+}
+
+func TestAJoinerCanStartThoughNoMoreKeyframesCanBeShown(t *testing.T) {
+	t.Parallel()
+	const laterOnesAreHuge = "-g 5 -qp 15 -vf noise=alls=80:enable=gte(t\\,1)"
+	made := shrink(t, noFFmpeg, testRate, show(t, 5, 5, laterOnesAreHuge))
+	wantMethods(t, made, Thinned, Thinned, Thinned, Black)
+	if made[4].Header.Flags != chunk.Keyframe {
+		t.Error("black has no second keyframe")
 	}
 }
