@@ -121,6 +121,11 @@ func TestARunOnAClockThatWasSetBackIsNotWovenIntoOneThatItKnew(t *testing.T) {
 	expect(t, recorded(Record{After: chunk.Number(4, 0)}, stretch{7, 4, 1, 100, "abcdef"}, stretch{8, 9, 900, 103, "defgh"}), "abcdefgh", "")
 }
 
+func TestARunStaysWithTheOneThatItContinues(t *testing.T) {
+	places := recorded(Record{After: chunk.Number(2, 3)}, stretch{7, 2, 1, 100, "abc"}, stretch{8, 4, 900, 0, "xyz"}, stretch{7, 9, 4, 103, "d"})
+	expect(t, places, "abcdxyz", "order-unknown xyz")
+}
+
 func TestACorrectionMovesAllDatesOfItsClock(t *testing.T) {
 	places := recorded(Record{Corrected: true, Correction: time.Hour}, stretch{6, 1, 1, 0, "a"}, stretch{7, 3, 1, 5, "b"}, stretch{7, 4, 2, 6, "c"})
 	for i, want := range []time.Duration{0, time.Hour + 5*time.Second, time.Hour + 6*time.Second} {

@@ -57,6 +57,20 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 	return runs
 }
 
+// keepTogether moves each run up to the one that it continues, past those that have nothing to do with it. A clock that was set back may have numbered them between the two.
+func keepTogether(runs []*run) {
+	for i, r := range runs {
+		to := i
+		for to > 0 && !r.beside(runs[to-1]) && !r.knewOf(runs[to-1]) {
+			to--
+		}
+		if to > 0 && r.continues(runs[to-1].first()) {
+			copy(runs[to+1:i+1], runs[to:i])
+			runs[to] = r
+		}
+	}
+}
+
 // date takes a chunk to last for longestCut at most, unless two long steps in a row show a slow camera.
 func (r *run) date() {
 	for i := range r.seconds {

@@ -66,6 +66,7 @@ func Part[C Placed](chunks []C, clocks Clocks, order Order) (show []C, _ []Note)
 func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
 	var m merger
 	runs := runsOf(m.withUniqueNumbers(places), clocks)
+	keepTogether(runs)
 	if order == ByDate {
 		slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.clock.root.began, b.clock.root.began) })
 	}
