@@ -123,6 +123,7 @@ These are seeds of `umbra-lab replay --backup` at 6bcf5b6d.
 | 2124, 5613 | A clock was set back by 45 s, so its run seemed to overlap an earlier one, and was woven into it. | A run that knew of the other comes after it, unless they share pictures. |
 | 7866 | A viewer that was frozen for 9 s played a second again, from another clock's slices in its socket. | It waits for a new clock's time from that clock's first slice, not from its own last chunk. |
 | 300446 with `--seed 42`, later | A joiner dated its first chunk by the other origin's clock, an hour off. | It takes such a chunk to be fresh when it looks for repeats. |
+| 11337, later | A clock that was set back numbered a run between two that belong together. | A run stays with the one that it continues. |
 | 2355, 1752 | Two of four keepers had been caught cheating, so only two hosts counted. | The checker was wrong. It now leaves out keepers that did cheat and were caught. |
 | 2538 | An origin with 6 Mbps was working off a backlog. All was archived in a longer run. | None |
 | 4080 | A checkpoint covered entries that were not archived yet, and the report that names those was from before a freeze. | Only heads that were known at the last report count. It stays open for an origin that has heard no report. |

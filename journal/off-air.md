@@ -65,6 +65,8 @@ Naming its chunks needs the origin to come back with its disk, in the process th
 The simulator now has the [log of decisions](decision-log.md), and makes its replay with the readers' own filter. With the log alone, seeds 1494, 1602, 1734, 2241 and 5892 pass.
 The checker no longer excuses a decision that three keepers had before its disk was lost, and it fails a replay that has a second from off air, whoever watched it.
 That showed a viewer going back to "ended" on a bulletin from before its newest slice (seed 270). In seeds 5613 and 7872 a queued viewer's question fell into an outage, so it now keeps asking for 10 s.
+In seed 11391 a backup ended the show before it followed any clock, so nobody could place that end. It now names its own.
+In seed 11172 the show ended for good: an origin that had missed the reopening lost its disk, and its viewers showed it the old end. A decision that the other origin has not had now outranks what that one was shown.
 
 ## What no program can know
 

@@ -86,7 +86,7 @@ func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
 	b.learn(now, b.weighReopening(merged, m))
 	if b.partner.agrees() {
 		b.partner.agreedAt = m.Time
-		b.ending.agreed(m, b.cfg.Ended)
+		b.ending.agreed(now, m, b.cfg.Ended)
 	}
 }
 

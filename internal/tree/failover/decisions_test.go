@@ -128,3 +128,41 @@ func TestAnOriginsOwnOldEndOverrulesNoReopening(t *testing.T) {
 		t.Errorf("the broadcast stays ended: %v", b.cfg.Decisions.All())
 	}
 }
+
+func TestWhatTheOtherOriginSignedBeforeItHeardOfAReopeningEndsNothing(t *testing.T) {
+	b := newLoneBackup()
+	b.SetEnded(b.now, true)
+	b.SetEnded(b.now, false)
+	b.takeOver(b.now, OriginSilent)
+	b.feed("abc")
+	b.partner.last.Decided = b.cfg.Decisions.Digest()
+	b.mergeDecisions(b.now, &wire.Beacon{Duty: wire.StandingBy, Time: b.now})
+	b.learnOfEnd(b.now, chunk.SliceHeader{Pos: chunk.FirstPos(1), Time: b.now - 1e9, Marks: chunk.Ended})
+	if b.ended() {
+		t.Errorf("the broadcast has ended again: %v", b.cfg.Decisions.All())
+	}
+}
+
+func TestAnEndAtABackupThatHasNoClockYetCanBeComparedWithOthers(t *testing.T) {
+	b := newLoneBackup()
+	b.SetEnded(b.now, true)
+	b.takeOver(b.now, OriginSilent)
+	b.feed("ab")
+	b.SetEnded(b.now, false)
+	if off, m := b.cfg.Decisions.OffAir()[0], b.describe(b.now); off.Clock == 0 || m.MetRun != off.Clock {
+		t.Errorf("the time off air is on clock %x, and beacons tell of %x", off.Clock, m.MetRun)
+	}
+}
+
+// The other origin has lost its disk, and its viewers have shown it what it signed before it could hear of the reopening.
+func TestAnEndThatTheOtherOriginWasOnlyShownUndoesNoReopeningThatItMissed(t *testing.T) {
+	b := newLoneBackup()
+	b.SetEnded(b.now, true)
+	b.SetEnded(b.now, false)
+	b.takeOver(b.now, OriginSilent)
+	b.feed("abc")
+	b.Learn(b.now, decision.Decision{Key: decision.EndShown, Value: decision.EndValue(true), Basis: decision.Decided, At: b.now - 1e9})
+	if b.ended() {
+		t.Errorf("the broadcast has ended again: %v", b.cfg.Decisions.All())
+	}
+}

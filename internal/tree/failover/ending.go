@@ -32,8 +32,11 @@ type ending struct {
 }
 
 // agreed takes a beacon from an origin that has the same decisions. If that one acts, its word replaces all statements.
-func (e *ending) agreed(m *wire.Beacon, ended bool) {
-	if e.untold = false; m.Duty == wire.Acting {
+func (e *ending) agreed(now unit.Instant, m *wire.Beacon, ended bool) {
+	if e.untold { // all that it has signed until now was without the last decision
+		e.ended, e.at, e.untold = ended, max(e.at, now), false
+	}
+	if m.Duty == wire.Acting {
 		e.ended, e.at, e.since, e.echo = ended, m.Time, m.Epoch, false
 	}
 }
@@ -65,6 +68,9 @@ func (e *ending) correct(set decision.Set) decision.Set {
 // weighEnd returns the merged decisions, with what this node knows of an end or a reopening that is new among them.
 func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.Set {
 	if merged.Get(decision.End) == b.cfg.Decisions.Get(decision.End) {
+		if ended, asOf := merged.Ended(); b.ending.untold && ended != b.cfg.Ended && b.cfg.Ended == (merged.Get(decision.End).Value != "") {
+			return merged.Merge(merged.Next(max(now, asOf+1), decision.EndHeard, "")) // the other origin was shown what was signed without this decision
+		}
 		return merged
 	}
 	if b.origin != nil {
@@ -81,7 +87,7 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
-	b.adopt(b.cfg.Decisions.WithEndOn(b.clock.run, max(b.wake(local), e.at+1), ended))
+	b.adopt(b.cfg.Decisions.WithEndOn(b.clockOfEnd(), max(b.wake(local), e.at+1), ended))
 }
 
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.

@@ -66,6 +66,24 @@ func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
 	return lead, known && clock != 0
 }
 
+// clockOfEnd returns the clock by which to date an end or a reopening. That of an end which stands serves if it has the node's time.
+// A backup that has yet to follow a clock gives its own a name, and tells of it as of one that it has met.
+func (b *Broadcaster) clockOfEnd() uint64 {
+	for _, off := range b.cfg.Decisions.OffAir() {
+		lead, known := b.lead(off.Clock)
+		if off.To == unit.Never && known && (lead-b.clock.offset).Abs() < clockStep {
+			return off.Clock
+		}
+	}
+	if b.clock.run != 0 {
+		return b.clock.run
+	}
+	name := b.random.Uint64() | 1
+	b.late.leads[name] = b.clock.offset
+	b.meet(name, 0)
+	return name
+}
+
 // onClock returns a stretch as a clock would have dated it. If the two clocks have not met, it keeps its dates and names no clock.
 func (b *Broadcaster) onClock(off offair.Stretch, clock uint64) offair.Stretch {
 	if off.Clock == clock {
