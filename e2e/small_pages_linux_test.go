@@ -81,6 +81,12 @@ func TestQueuedPagesPlayTheSmallPictureAndHearTheOperator(t *testing.T) {
 			t.Errorf("in %s the announcement is covered by %s", language, over)
 		}
 	}
+
+	for _, viewer := range viewers {
+		viewer.kill()
+	}
+	pages["site"].waitText("quality-notice", "This is the full picture")
+	pages["site"].waitNewPicture("the full picture")
 }
 
 // slowLine passes a server's answers on at the rate that it holds. Zero is no limit.
@@ -115,7 +121,8 @@ func (b slowBody) Read(p []byte) (int, error) {
 
 func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 	t.Parallel()
-	origin := startTwoPictures(t, "encoded")
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL, strings.Fields("-preset ultrafast -threads 1 -g 60 -vf format=yuv420p,noise=c0s=20:c0f=t")...) // the noise fills the rate
 	var gateways []*node
 	for range 2 {
 		gateways = append(gateways, startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort)))
@@ -127,7 +134,7 @@ func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 		eventually(t, "a master playlist with both pictures", func() bool {
 			code, _ := direct.get("/live-small.m3u8")
 			_, master := direct.get("/live-both.m3u8")
-			if code != http.StatusOK || !strings.Contains(master, "RESOLUTION=640x360\nlive-small.m3u8") {
+			if code != http.StatusOK || !strings.Contains(master, "RESOLUTION=384x216\nlive-small.m3u8") {
 				return false
 			}
 			masters = append(masters, master)
@@ -149,7 +156,9 @@ func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 	must(t, err)
 	p := openBrowser(t)
 	p.prepare("delete self.RTCPeerConnection")
-	p.visit(serve(t, files))
+	log := newFrameLog(t, serve(t, files))
+	address := serve(t, log)
+	p.visit(address)
 	p.waitText("quality-notice", "too slow")
 	p.waitGatewayPicture("a slow line")
 	watchScreens(t, screens)
@@ -158,9 +167,10 @@ func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 	}
 
 	line.rate.Store(0)
-	p.waitText("quality-notice", "This is the full picture")
 	run(p, chromedp.Click("#save-data"))
+	p.visit(address)
 	p.waitText("quality-notice", "you chose to save data")
-	p.waitGatewayPicture("saving data")
 	p.look("small-gateway")
+	log.waitFor(t, "you chose to save data")
+	checkChange(t, "up", log.change(t, "the full picture"), "encoded")
 }

@@ -35,7 +35,8 @@ const (
 // The hub's own playlist cannot do that, because it closes up the gaps that this viewer has had.
 type Gateway struct {
 	hub     *Hub
-	name    string // of the playlist, without its ending, and of the segments' folder
+	name    string   // of the playlist, without its ending, and of the segments' folder
+	full    *Gateway // the full picture's, if this is the small one's
 	current atomic.Pointer[gatewayView]
 	mux     http.ServeMux
 	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
@@ -66,7 +67,7 @@ func newGateway(hub *Hub, name string) *Gateway {
 	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
 	g.mux.HandleFunc("GET /"+name+".m3u8", g.servePlaylist)
 	// A page names a segment's place in its decoder by a folder, because many caches ignore a query.
-	for _, place := range []string{"", "first", "next"} {
+	for _, place := range []string{"", "first", "next", movingUp} {
 		g.mux.HandleFunc("GET "+path.Join("/", name, place, "{file}"), func(w http.ResponseWriter, r *http.Request) { g.serveFile(w, r, place) })
 	}
 	g.mux.HandleFunc("OPTIONS /", func(w http.ResponseWriter, _ *http.Request) {
@@ -212,6 +213,11 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		f := files[len(files)-len(listed)+i]
 		return g.name + "/" + f.listedName(), g.name + "/" + f.initName
 	})
+	for i, f := range files[len(files)-len(listed):] {
+		if g.full != nil && g.full.hasKeyframe(f.seq) {
+			list.items[i].title = moveUpTitle
+		}
+	}
 	// VLC would wait out a leap of the timeline that is not marked. The item keeps its count of breaks.
 	if len(listed) == len(files) && files[0].leaps && list.breaks > 0 {
 		list.items[0].isBreak, list.breaks = true, list.breaks-1
@@ -275,8 +281,10 @@ func serveFitted(w http.ResponseWriter, r *http.Request, f *gatewayFile, name st
 }
 
 func (v *gatewayView) find(name, place string) ([]byte, error) {
-	for _, f := range slices.Backward(v.files) {
+	for i, f := range slices.Backward(v.files) {
 		switch {
+		case place == movingUp && f.name == withoutFirstMark.Replace(name):
+			return withKeyframeBefore(v.files[:i+1])
 		case f.name == name && place == "":
 			return f.data, nil
 		case f.name == withoutFirstMark.Replace(name):

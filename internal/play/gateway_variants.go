@@ -3,6 +3,7 @@ package play
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -17,6 +18,12 @@ const (
 	masterName   = "/live-both.m3u8"
 )
 
+// moveUpTitle marks a small segment in whose place a player can take the full one, because that has a keyframe.
+const moveUpTitle = "full-keyframe"
+
+// movingUp is the folder in which a page asks for its first full segment after a small one.
+const movingUp = "up"
+
 // peakOverRate is how far a segment may exceed its picture's rate, which is the mean over a few seconds.
 const peakOverRate = 1.25
 
@@ -30,7 +37,9 @@ type Variants struct {
 // NewVariants takes a hub for each picture, which gets all of it through State, Gap and Chunk. hasSmall says whether the broadcast
 // has a small picture. Each Gateway must be run.
 func NewVariants(full, small *Hub, hasSmall func() bool) *Variants {
-	return &Variants{Gateways: [chunk.Pictures]*Gateway{NewGateway(full), newGateway(small, smallVariant)}, hasSmall: hasSmall}
+	v := &Variants{Gateways: [chunk.Pictures]*Gateway{NewGateway(full), newGateway(small, smallVariant)}, hasSmall: hasSmall}
+	v.Gateways[chunk.Small].full = v.Gateways[chunk.Full]
+	return v
 }
 
 func (v *Variants) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -68,4 +77,24 @@ func (f *gatewayFile) streamTag() string {
 	sps.Unmarshal(f.segment.Settings.SPS) // it was read when the file was made
 	return fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d\n",
 		f.rate.Times(peakOverRate), f.rate, f.segment.Settings.Codecs(), sps.Width(), sps.Height())
+}
+
+func (g *Gateway) hasKeyframe(seq uint64) bool {
+	return slices.ContainsFunc(g.current.Load().files, func(f *gatewayFile) bool { return f.seq == seq && f.keyframe })
+}
+
+// withKeyframeBefore returns the last file for a browser. If its keyframe is in the file before, that comes first.
+func withKeyframeBefore(files []*gatewayFile) (data []byte, err error) {
+	first := len(files) - 1
+	if first > 0 && !files[first].keyframe && files[first-1].keyframe {
+		first--
+	}
+	for _, f := range files[first:] {
+		part, err := browserMP4(*f.segment, f.seq, "next")
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, part...)
+	}
+	return data, nil
 }

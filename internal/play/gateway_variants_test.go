@@ -53,7 +53,11 @@ func TestAGatewayOffersTheSmallPictureAsASecondVariant(t *testing.T) {
 		play(chunk.Small, 300*unit.Kbps)
 		wantMaster(http.StatusOK, full+small+"$")
 
-		_, first, listed, _, _ := parsePlaylist(askGateway(v, "GET", "/live-small.m3u8").Body.String())
+		text := askGateway(v, "GET", "/live-small.m3u8").Body.String()
+		if marked := regexp.MustCompile(moveUpTitle+`\n.*[246]\.m4s`).FindAllString(text, -1); len(marked) != 3 || strings.Count(text, moveUpTitle) != 3 {
+			t.Errorf("the full picture's keyframes are not the ones marked in:\n%s", text)
+		}
+		_, first, listed, _, _ := parsePlaylist(strings.ReplaceAll(text, moveUpTitle, ""))
 		inFull := listedBy(v)
 		for i, s := range listed {
 			for _, path := range []string{s.uri, s.initURI, strings.Replace(s.uri, "/", "/next/", 1)} {
@@ -64,6 +68,12 @@ func TestAGatewayOffersTheSmallPictureAsASecondVariant(t *testing.T) {
 			s.uri, s.initURI = strings.Replace(s.uri, "-small", "", 1), strings.Replace(s.initURI, "-small", "", 1)
 			if s != inFull[first+i] {
 				t.Errorf("segment %d is %+v in the small picture, and %+v in the full one", first+i, s, inFull[first+i])
+			}
+		}
+		for seq, want := range map[int]int{4: 1, 5: 2} {
+			up := askGateway(v, "GET", "/"+strings.Replace(inFull[9000+seq].uri, "/", "/up/", 1)).Body.String()
+			if got := strings.Count(up, "moof"); got != want {
+				t.Errorf("a page that moves up at chunk %d gets %d segments", seq, got)
 			}
 		}
 		if len(listed) < playlistLength {

@@ -26,6 +26,7 @@ type playlist struct {
 
 type item struct {
 	uri, initURI string
+	title        string
 	isBreak      bool
 	isStart      bool      // a new player should start here
 	time         time.Time // of its first byte, on the origin's clock; the page measures lag from it
@@ -69,8 +70,8 @@ func (p playlist) text() []byte {
 			initURI = it.initURI
 			fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", initURI)
 		}
-		fmt.Fprintf(&b, "#EXT-X-PROGRAM-DATE-TIME:%s\n#EXTINF:%.5f,\n%s\n",
-			it.time.UTC().Format("2006-01-02T15:04:05.000Z"), it.length.Seconds(), it.uri)
+		fmt.Fprintf(&b, "#EXT-X-PROGRAM-DATE-TIME:%s\n#EXTINF:%.5f,%s\n%s\n",
+			it.time.UTC().Format("2006-01-02T15:04:05.000Z"), it.length.Seconds(), it.title, it.uri)
 	}
 	if p.ended {
 		b.WriteString("#EXT-X-ENDLIST\n")

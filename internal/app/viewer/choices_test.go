@@ -20,6 +20,8 @@ func TestTheLaterChoiceHolds(t *testing.T) {
 		"a retirement on the page":       {[]any{keep(gb), choice(retirement), keep(gb)}, choices{Keep: gb, Retiring: true}},
 		"a limit on the page":            {[]any{limit(9e6), uploadLimit(2e6), limit(9e6)}, choices{MaxUpload: 2e6}},
 		"a limit lifted on the page":     {[]any{limit(9e6), uploadLimit(0), limit(9e6)}, choices{}},
+		"saving data on the page":        {[]any{Config{}, savingData(true), Config{}}, choices{SaveData: true}},
+		"--save-data undone on the page": {[]any{Config{SaveData: new(true)}, savingData(false), Config{SaveData: new(true)}}, choices{}},
 		"a changed flag":                 {[]any{keep(gb), pledge(5 * gb), keep(2 * gb), keep(2 * gb)}, choices{Keep: 2 * gb}},
 		"a flag that is changed back":    {[]any{keep(gb), pledge(5 * gb), keep(2 * gb), keep(gb)}, choices{Keep: gb}},
 		"a new flag":                     {[]any{Config{}, uploadLimit(2e6), limit(9e6), limit(9e6)}, choices{MaxUpload: 9e6}},

@@ -42,6 +42,21 @@ export async function isMoving(playlist) {
   return before !== "" && ![before, ""].includes(await read(playlist));
 }
 
+/**
+ * hls.js chooses the picture by the speed of the line. This holds it to the small one while the user saves data, and
+ * until the full one has a keyframe. It would move up anywhere, and the picture would stand still until the next.
+ * @param {Hls} hls
+ */
+function limitLevels(hls) {
+  const [ONLY_SMALL, ANY] = [0, -1];
+  /** @type {HlsSegment | undefined} */
+  let last;
+  hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => (last = frag.sn === "initSegment" || frag.bitrateTest ? last : frag));
+  // hls.js begins the other playlist with the second that it loaded last, or with the next.
+  const canTakeFull = () => last?.level !== 0 || last.title === "full-keyframe";
+  Object.defineProperty(hls, "autoLevelCapping", { get: () => (!saving.on && canTakeFull() ? ANY : ONLY_SMALL), set() {} });
+}
+
 export class GatewayPicture extends Picture {
   #playlist;
   #looking;
@@ -53,12 +68,15 @@ export class GatewayPicture extends Picture {
   #asking = false;
   #left = false;
   #hasSmall = false;
+  /** Whether the last segment was of the small picture. */
+  #loadedSmall = false;
   /** A browser's own player cannot be told which picture to take, so it gets another playlist. */
-  #followSaving = () => (this.hls ? this.#limitLevel() : this.#loadAfresh());
+  #followSaving = () => this.hls || this.#loadAfresh();
 
   /** @param {HTMLVideoElement} video @param {string} playlist */
   constructor(video, playlist) {
-    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6, liveDurationInfinity: true });
+    // hls.js weighs each download by the time that it took. With its usual memory, small segments would need most of a minute to show a fast line.
+    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6, liveDurationInfinity: true, abrEwmaFastLive: 1, abrEwmaSlowLive: 2 });
     this.#playlist = playlist;
     this.#looking = setInterval(() => this.#look(), LOOK_EVERY_MS);
     saving.addEventListener("change", this.#followSaving);
@@ -67,7 +85,10 @@ export class GatewayPicture extends Picture {
 
   /** A cache in front of a gateway may ignore a query. @param {URL} url @param {"first" | "next"} place */
   segmentAddress(url, place) {
-    url.pathname = url.pathname.replace(/[^/]*$/, `${place}/$&`);
+    const small = `${url.pathname.split("/").at(-2)}.m3u8` === SMALL;
+    const movesUp = this.#loadedSmall && !small && place === "next";
+    this.#loadedSmall = small;
+    url.pathname = url.pathname.replace(/[^/]*$/, `${movesUp ? "up" : place}/$&`);
     return url;
   }
 
@@ -134,12 +155,7 @@ export class GatewayPicture extends Picture {
     [this.#listed, this.#standing, this.#hasSmall] = ["", 0, both.includes(SMALL)];
     const chosen = saving.on && !Hls.isSupported() ? SMALL : BOTH;
     this.load(this.#hasSmall ? this.#beside(chosen) : this.#playlist);
-    this.#limitLevel();
-  }
-
-  /** hls.js chooses by the speed of the line, among the pictures that it is allowed. */
-  #limitLevel() {
-    if (this.hls) this.hls.autoLevelCapping = saving.on ? 0 : -1;
+    if (this.hls && this.#hasSmall) limitLevels(this.hls);
   }
 
   /** @param {string} name of another playlist of the gateway */
