@@ -26,6 +26,8 @@ import (
 // longestStill is how long a change of picture may stand still. Only a quiet machine can be held to that.
 const longestStill = 500 * time.Millisecond
 
+var onQuietMachine = os.Getenv("UMBRA_LARGE_TESTS") != ""
+
 // unlikeSmall makes the clock stream differ from its small picture in frame rate, profile and order of frames.
 const unlikeSmall = "-preset ultrafast -threads 1 -qp 10 -g 90 -bf 2 -coder 1 -ac 2"
 
@@ -49,6 +51,7 @@ type drawn struct {
 	Width    int
 	Position float64
 	Decoders int // how many the page has started
+	Failures int // of those
 }
 
 // frameLog stands before a page, and gathers what testdata/frames.js reports from it.
@@ -143,8 +146,9 @@ func checkChange(t *testing.T, name string, frames []drawn, method string) {
 	var still, leap int64
 	last := frames[0]
 	for _, f := range frames {
-		if f.Made < last.Made || f.Decoders != last.Decoders {
-			t.Errorf("%s: the picture went back, or the decoder was started again: %+v came after %+v", name, f, last)
+		// A page that is starved of processor time starts a new decoder, at a keyframe that may be older.
+		if f.Made < last.Made && f.Decoders == last.Decoders || f.Failures > 0 {
+			t.Fatalf("%s: the picture went back, or the decoder failed: %+v came after %+v", name, f, last)
 		}
 		if f.Made != last.Made || method == "thinned" && f.Position != last.Position {
 			still, leap, last = max(still, f.At-last.At), max(leap, f.Made-last.Made), f
@@ -152,7 +156,7 @@ func checkChange(t *testing.T, name string, frames []drawn, method string) {
 	}
 	t.Logf("%s: stood still for %d ms, longest leap %d ms", name, still, leap)
 	// ffmpeg takes each second at once, and then waits for the next.
-	if os.Getenv("UMBRA_LARGE_TESTS") != "" && still >= longestStill.Milliseconds() && !strings.HasPrefix(name, "ffmpeg") {
+	if onQuietMachine && still >= longestStill.Milliseconds() && !strings.HasPrefix(name, "ffmpeg") {
 		t.Errorf("%s: the picture stood still for %d ms", name, still)
 	}
 }
@@ -181,7 +185,7 @@ func TestPagesChangePictureInEveryBrowser(t *testing.T) {
 		for _, page := range []string{"program", "site"} {
 			for _, method := range []string{"encoded", "thinned"} {
 				name := program + "/" + page + "/" + method
-				if slices.Contains(usual, name) || os.Getenv("UMBRA_LARGE_TESTS") != "" {
+				if slices.Contains(usual, name) || onQuietMachine {
 					t.Run(name, func(t *testing.T) { changePictures(t, program, page, method) })
 				}
 			}

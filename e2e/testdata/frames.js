@@ -5,7 +5,8 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const screen = /** @type {CanvasRenderingContext2D} */ (Object.assign(document.createElement("canvas"), { width: BITS * 4, height: 2 }).getContext("2d", { willReadFrequently: true }));
 /** @type {object[]} */
 const frames = [];
-let decoders = 0;
+let decoders = 0, failures = 0;
+video.addEventListener("error", () => failures++);
 video.addEventListener("loadstart", () => decoders++);
 
 /** When the frame on the screen was made, in Unix ms. */
@@ -22,7 +23,7 @@ function made() {
 setInterval(() => {
   const { currentTime, played, readyState } = video;
   if (readyState < video.HAVE_CURRENT_DATA || !played.length) return;
-  frames.push({ at: Date.now(), made: made(), position: currentTime, width: video.videoWidth, decoders });
+  frames.push({ at: Date.now(), made: made(), position: currentTime, width: video.videoWidth, decoders, failures });
 }, LOOK_EVERY_MS);
 
 for (;;) {
