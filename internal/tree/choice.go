@@ -41,3 +41,6 @@ func (v *Viewer) Began() unit.Instant { return v.player.Began() }
 
 // Narrow reports whether the viewer's downlink has little room beside its stream, so that a second one could make it late.
 func (v *Viewer) Narrow() bool { return v.node.Narrow && !v.Parent().IsZero() }
+
+// PressChildren tells the children to search everywhere for other parents. They are fed meanwhile.
+func (v *Viewer) PressChildren(now unit.Instant) { v.down.HandOver(now) }

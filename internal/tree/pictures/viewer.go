@@ -97,8 +97,10 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 	}
 	unneeded := now.Sub(v.neededAt) > tuning.KeepSmallFor
 	v.viewer.Retire(unneeded)
-	if unneeded && (!v.viewer.HasChildren() || v.Full.Narrow()) { // a narrow line cannot wait for them
+	if unneeded && !v.viewer.HasChildren() {
 		v.small.Quit(now)
+	} else if unneeded && v.Full.Narrow() { // it cannot wait until it hears of places for them
+		v.viewer.PressChildren(now)
 	}
 }
 
