@@ -51,7 +51,7 @@ func addScheduleFlag(cmd *cobra.Command) *scheduleFlag {
 	f := new(scheduleFlag)
 	cmd.Flags().BoolVar(&f.lines, "lines", false, "use the schedules with shortages and home lines, where no admitted viewer may lose a chunk to a joiner")
 	cmd.Flags().BoolVar(&f.backup, "backup", false, "use the schedules with two origins, which are parted, frozen and restarted in any order")
-	cmd.Flags().BoolVar(&f.small, "small", false, "add the small picture, and phones that need it; --small=false plays the full picture alone")
+	cmd.Flags().BoolVar(&f.small, "small", true, "add the small picture, and phones that need it; --small=false plays the full picture alone")
 	cmd.MarkFlagsMutuallyExclusive("lines", "backup")
 	return f
 }

@@ -62,9 +62,10 @@ func TestSimulatorCommands(t *testing.T) {
 	run(exitUnplayable, "Loudness", "sim", smoke, "--tune", "Loudness=11")
 	run(exitUnplayable, "missing", "sim", smoke, "--report", in("missing/r.json"))
 
-	run(0, "0 of 2 runs failed", "random", "--runs", "2")
-	run(0, "random-2", "replay", "2", "--report", in("replayed.json"))
-	run(0, "random-2", "sim", write("printed.toml", run(0, "[[fault]]", "replay", "2", "--print")), "--report", in("printed.json"))
+	run(0, "0 of 2 runs failed", "random", "--small=false", "--runs", "2")
+	run(0, "small_mbps", "replay", "--lines", "2", "--print")
+	run(0, "random-2", "replay", "--small=false", "2", "--report", in("replayed.json"))
+	run(0, "random-2", "sim", write("printed.toml", run(0, "[[fault]]", "replay", "--small=false", "2", "--print")), "--report", in("printed.json"))
 	if !reflect.DeepEqual(read("replayed.json"), read("printed.json")) {
 		t.Error("a printed scenario plays differently from its seed")
 	}

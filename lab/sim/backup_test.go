@@ -79,7 +79,7 @@ func TestTwoOriginsUnderRandomFaults(t *testing.T) {
 	defer known.check(t)
 	err := RunRandom(t.Context(), scenario.RandomBackup, 2, 30, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if known.add(o); o.Report.ViolationCount > 0 {
-			t.Errorf("umbra-lab replay --backup %d: %v", o.Report.Seed, o.Report.Violations[0])
+			t.Errorf("umbra-lab replay --small=false --backup %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
 	})
 	if err != nil {

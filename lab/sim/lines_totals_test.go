@@ -20,7 +20,7 @@ func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	err := RunRandom(t.Context(), scenario.RandomLines, 1, seeds, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		totals.Add(o)
 		for _, v := range o.Report.Violations {
-			t.Errorf("umbra-lab replay --lines %d: %v", o.Report.Seed, v)
+			t.Errorf("umbra-lab replay --small=false --lines %d: %v", o.Report.Seed, v)
 		}
 	})
 	if err != nil {

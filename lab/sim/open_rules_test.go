@@ -64,7 +64,7 @@ func holdsIn(t *testing.T, kind string, schedules ...uint64) {
 	skipUnderRace(t)
 	for _, schedule := range schedules {
 		if found := breachOf(kind)(play(t, scenario.RandomLines(schedule), Options{Workers: 1})); found != nil {
-			t.Errorf("umbra-lab replay --lines %d: %v", schedule, found)
+			t.Errorf("umbra-lab replay --small=false --lines %d: %v", schedule, found)
 		}
 	}
 }
@@ -109,7 +109,7 @@ func TestSchedulesThatOnceBrokeARule(t *testing.T) {
 	} {
 		for _, seed := range seeds {
 			if found := breachOf(kind)(play(t, scenario.RandomBackup(seed), Options{Workers: 1})); found != nil {
-				t.Errorf("umbra-lab replay --backup %d: %v", seed, found)
+				t.Errorf("umbra-lab replay --small=false --backup %d: %v", seed, found)
 			}
 		}
 	}
