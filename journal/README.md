@@ -15,6 +15,7 @@ describes the product as it is today.
 ## Encoders, players and pages
 
 - [Making the small picture](small-picture-source.md)
+- [Two pictures in one player](two-pictures-one-player.md)
 - [Planning for two pictures](small-picture-plan.md)
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)

@@ -67,6 +67,6 @@ Sound that takes over three quarters of the rate is left out. Each chunk says ho
 
 ## What is left
 
-- A change of method changes the settings without raising the chunk's count of breaks. A gateway's second variant will need a count of its own.
+- A change of method changes the settings without raising the chunk's count of breaks. VLC then stands still for a second [at a gateway](two-pictures-one-player.md#gateways).
 - A takeover loses the small chunks that the dead origin had not yet sent, usually one. The backup has their full chunks, but cannot sign under the old run.
 - The cost grows with the time between keyframes. Above 30 s the chunks are thinned.
