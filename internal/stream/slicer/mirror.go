@@ -65,9 +65,10 @@ func (m *Mirror) Follow(now unit.Instant, full chunk.SliceHeader) {
 	if full.Marks&chunk.Ended == 0 {
 		m.endedAt = 0
 	}
-	m.next.Marks = full.Marks&(chunk.Idle|chunk.Ended) | chunk.MarkDoubt(doubt)
 	unfinished := len(m.waiting) > 0 || m.newest != 0 && chunk.EpochOf(m.newest) == m.next.Pos.Epoch() && m.newest+1 < full.Seq
-	if m.endedAt != 0 && unfinished && now.Sub(m.endedAt) < lastChunkWithin {
+	endWaits := !m.Ended() && unfinished && now.Sub(m.endedAt) < lastChunkWithin
+	m.next.Marks = full.Marks&(chunk.Idle|chunk.Ended) | chunk.MarkDoubt(doubt)
+	if endWaits {
 		m.next.Marks &^= chunk.Ended
 	}
 }

@@ -142,3 +142,12 @@ func TestAMirrorCarriesTheNotesBetweenChunks(t *testing.T) {
 	r.pass(time.Second, 7, 0)
 	r.expect(t, "5", "totality", "6")
 }
+
+// An origin that takes over after an end may still sign the last second before it.
+func TestALateChunkDoesNotTakeAMirrorsEndBack(t *testing.T) {
+	r := newMirrorRig()
+	r.pass(400*time.Millisecond, 6, chunk.Ended)
+	r.add(5)
+	r.pass(3*time.Second, 6, chunk.Ended)
+	r.expect(t, "ended")
+}
