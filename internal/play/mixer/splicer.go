@@ -1,7 +1,6 @@
 package mixer
 
 import (
-	"bytes"
 	"slices"
 
 	"umbra/internal/stream/chunk"
@@ -11,8 +10,8 @@ import (
 
 // Splicer is a media.Splicer for a Chooser's picks.
 //
-// A thinned small picture has a keyframe only every few seconds, and that may be one which the full picture has shown.
-// So after a change down, the last full picture is held until a newer keyframe comes, and the sound goes on meanwhile.
+// A thinned small picture has a keyframe only every few seconds.
+// So after a change down, the last full picture is held until the next keyframe comes, and the sound goes on meanwhile.
 //
 // The zero value is ready, and a copy goes on by itself.
 type Splicer struct {
@@ -64,12 +63,9 @@ func (s *Splicer) fitToVLC(seg *media.Segment, before Splicer, sourceBreaks bool
 	seg.Settings = s.declared
 }
 
-// hold returns a segment that repeats the last full picture, if the chunk is a small one with no newer picture to start at.
+// hold returns a segment that repeats the last full picture, if the chunk is a small one with no keyframe to start at.
 func (s *Splicer) hold(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
-	if picture != chunk.Small || s.decoding != chunk.Full || s.last == nil || c.Stretch != s.stretch {
-		return nil
-	}
-	if c.Settings != nil && !bytes.Equal(c.Video[0].Data, s.keyframe.Data) {
+	if picture != chunk.Small || s.decoding != chunk.Full || s.last == nil || c.Stretch != s.stretch || c.Settings != nil {
 		return nil
 	}
 	still, ok := elementary.StillAfter(s.keyframe, s.last)

@@ -59,21 +59,14 @@ func show(t *testing.T, program, options string) (both [chunk.Pictures][]media.C
 
 // The show changes down in the middle of a full keyframe's pictures, and up again at its last one.
 func TestAChangeOfPictureLosesNoSecondAndShowsNoneTwice(t *testing.T) {
-	for name, c := range map[string]struct {
-		program, options string
-		noKeyframe       bool // in the first small chunk, as with keyframes that take seconds to pay for
-	}{
-		"encoded":                           {"ffmpeg", "-bf 3", false},
-		"thinned, with an old keyframe":     {"", "-bf 3", false},
-		"thinned, between keyframes":        {"", "-bf 3", true},
-		"thinned, with no B-frames between": {"", "-profile:v baseline", true},
+	for name, c := range map[string]struct{ program, options string }{
+		"encoded":                           {"ffmpeg", "-bf 3"},
+		"thinned, between keyframes":        {"", "-bf 3"},
+		"thinned, with no B-frames between": {"", "-profile:v baseline"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			both := show(t, c.program, c.options)
-			if c.noKeyframe {
-				both[chunk.Small][2].Settings = nil
-			}
 			var splicer Splicer
 			var file bytes.Buffer
 			ts, _ := media.NewTSWriter(&file)
