@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/base/child"
 )
 
 // Process is a child process that has started. On Linux it cannot outlive this one.
@@ -21,7 +22,7 @@ type Process struct {
 // Start starts any program.
 func Start(cmd *exec.Cmd) (*Process, error) {
 	cmd.WaitDelay = time.Second // a grandchild may hold the pipes open
-	dieWithParent(cmd)
+	child.DieWithParent(cmd)
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"umbra/internal/base/child"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
 )
@@ -45,6 +46,7 @@ func (f ffmpeg) encode(ctx context.Context, s second) (media.Content, error) {
 		return media.Content{}, err
 	}
 	cmd := exec.CommandContext(ctx, f.program, f.arguments(s)...)
+	child.DieWithParent(cmd)
 	var log bytes.Buffer
 	cmd.Stdin, cmd.Stderr, cmd.WaitDelay = bytes.NewReader(input), &log, exitTime
 	file, err := cmd.Output()

@@ -1,12 +1,12 @@
-package launch
+package child
 
 import (
 	"os/exec"
 	"syscall"
 )
 
-// dieWithParent has the kernel kill cmd when this process ends, even by a crash or a timeout.
-func dieWithParent(cmd *exec.Cmd) {
+// DieWithParent has the kernel kill cmd when this process ends, even by a crash or a timeout.
+func DieWithParent(cmd *exec.Cmd) {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
