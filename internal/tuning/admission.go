@@ -41,6 +41,8 @@ const (
 	// It waits BulletinStagger longer for each level of the tree, so that it is usually only the highest that asks.
 	BulletinPatience = 10 * time.Second
 	BulletinStagger  = 2 * time.Second
+	// In a tree of over LargeCrowd peers, an origin with two pictures takes hardly any guests, because each dial to one costs it a handshake.
+	LargeCrowd = 2000
 	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.
 	MostEntryRoom = 48
 	// A node passes on requests for the origin's time at most every StampEvery.

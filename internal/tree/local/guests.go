@@ -20,11 +20,15 @@ const (
 // MostClients returns how many peers may use the node as their standby, or as their assistant.
 // Each dial to a guest costs its assistant a handshake. So in a crowd, open peers take guests in proportion to their upload, less what their joiners need.
 func (n *Node) MostClients(kind wire.Intent) int {
+	crowd := n.Twin != nil && n.Position.Audience > tuning.StandbyCrowd
+	if kind == wire.Guest && n.Position.IsRoot() && n.Twin != nil && n.Position.Audience > tuning.LargeCrowd {
+		return leastGuests
+	}
 	if kind != wire.Guest || n.Position.IsRoot() || !n.Conns.NAT.Open() {
 		return n.Limits.MaxClients
 	}
 	most := min(int(n.Uplink.Capacity()/uploadPerGuest), mostGuests) - guestsPerJoiner*n.Full().Joiners
-	if n.Twin == nil || n.Position.Audience <= tuning.StandbyCrowd {
+	if !crowd {
 		return max(n.Limits.MaxClients, most)
 	}
 	return max(leastGuests, most-n.Twin.Guests)

@@ -125,7 +125,9 @@ func (c *counter) advance(now unit.Instant, round bool) {
 
 // report sends the origin the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
-	if now.Sub(c.passedAt) < c.pause() || c.waitingSince == 0 && !c.relay.Holds() {
+	// Nearly every joiner has a parent in the small tree before its counts are too old, and the origin could not connect to them all.
+	arriving := c.u.node.Small() && now.Sub(c.u.asker.born) < tuning.CountLife
+	if arriving || now.Sub(c.passedAt) < c.pause() || c.waitingSince == 0 && !c.relay.Holds() {
 		return
 	}
 	m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted}

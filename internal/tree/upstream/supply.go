@@ -7,6 +7,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // lookAroundEvery is how often a busy entry peer asks the origin for others, if the origin has two trees to answer for.
@@ -17,6 +18,7 @@ type supply struct {
 	named    []netip.AddrPort // the entry peers in the link
 	turn     int
 	lookedAt unit.Instant
+	parentAt unit.Instant // when the parent was last asked, which is limited if that is the origin
 }
 
 func (s *supply) addNamed(addrs []netip.AddrPort) {
@@ -41,18 +43,19 @@ func (u *Upstream) LookAround(now unit.Instant) {
 
 // Restock asks another peer for permits that suit joiners with the given reach.
 func (u *Upstream) Restock(now unit.Instant, reach wire.Reach) {
-	if to := u.nextSupplier(); to.IsValid() {
+	if to := u.nextSupplier(now); to.IsValid() {
 		u.asker.send(now, question{to: to, purpose: wire.ToRestock, reach: reach})
 	}
 }
 
 // nextSupplier returns the next entry peer, or zero. Most of the small picture's have few permits, so there
 // the parent and the link's servers have their turns too.
-func (u *Upstream) nextSupplier() netip.AddrPort {
+func (u *Upstream) nextSupplier(now unit.Instant) netip.AddrPort {
 	s, parent, small := &u.supply, u.parent.link, u.node.Small()
 	s.turn++
 	switch {
-	case small && s.turn%2 == 1 && parent != nil && parent.Peer.Reach == wire.Open:
+	case small && s.turn%2 == 1 && parent != nil && parent.Peer.Reach == wire.Open && (u.node.Position.Depth() > 1 || now.Sub(s.parentAt) >= tuning.QuickRound):
+		s.parentAt = now
 		return parent.Peer.Addr
 	case small && s.turn%4 != 0 && len(s.named) > 0:
 		if to := s.named[u.node.Rand.IntN(len(s.named))]; to != u.node.Conns.NAT.Self().Addr {
