@@ -37,6 +37,9 @@ func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, str
 	}
 }
 
+// alsoCarried counts bytes of the small picture. A line can be full with both, while the full one comes too slowly to show that.
+func (d *downlink) alsoCarried(bytes int) { d.bytes += bytes }
+
 // full reports whether the line has been full lately.
 func (d *downlink) full(now unit.Instant) bool {
 	return d.fullAt != 0 && now.Sub(d.fullAt) < tuning.DownlinkFullFor

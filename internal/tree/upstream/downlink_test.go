@@ -25,3 +25,15 @@ func TestAStallDoesNotMakeANarrowLineWide(t *testing.T) {
 		t.Errorf("the line is taken to carry %v", d.peak)
 	}
 }
+
+func TestALineThatBothPicturesFillIsNarrow(t *testing.T) {
+	const stream, step = 2 * unit.Mbps, 50 * time.Millisecond
+	var d downlink
+	for now := unit.Instant(time.Hour); now < unit.Instant(time.Hour+2*time.Second); now = now.Add(step) {
+		d.alsoCarried((500 * unit.Kbps).Bytes(step))
+		d.arrived(now, stream.Bytes(step), 300*time.Millisecond, stream, false)
+	}
+	if !d.narrow(stream, 0) {
+		t.Error("all that arrives has queued, and the line is not blamed")
+	}
+}

@@ -133,6 +133,9 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case nil:
 		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
+		if u.node.Small() {
+			u.twin.downlink.alsoCarried(p.Size())
+		}
 		if _, lost := l.Counts(); !u.node.Conns.NAT.Traits().OverTCP { // a queue in TCP says nothing of the line
 			u.shortfall.met(l.NewestQueue()-u.node.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
 		}
