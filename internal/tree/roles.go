@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
@@ -46,6 +47,9 @@ func (r *Roles) Act(now unit.Instant, cfg OriginConfig, env Env, lead Lead) *Ori
 
 // StandBy makes the node a viewer that never reports a stall.
 func (r *Roles) StandBy(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
+	if cfg.Carrier != nil { // an origin feeds no building, because it could not go on with that once it acts
+		cfg.Carrier = struct{ conn.Carrier }{cfg.Carrier}
+	}
 	v := newViewer(now, cfg, env, &r.relay)
 	v.up.ExemptFromWitnessing()
 	return v

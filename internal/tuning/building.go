@@ -80,6 +80,8 @@ const (
 	SmallPatience = 5 * time.Minute
 	// OutingLasts is how long such a try goes on.
 	OutingLasts = 8 * time.Second
+	// SlowLineInherited is how long a new head believes the last one that the line is too slow. By then it has measured that itself.
+	SlowLineInherited = 20 * time.Second
 	// ShallowIndoors is the depth of tree up to which nobody moves just to be higher.
 	ShallowIndoors = 3
 	// ImproveEvery is about how often a screen that has a place looks for a better one, if there is one.

@@ -95,7 +95,7 @@ func TestABuildingSharesOneCopy(t *testing.T) {
 		"IPv6 needs no multicast": {crowd: room + `, lan = "no-multicast", family = "dual"`, expect: oneCopy},
 		"the line carries only the small picture": {
 			servers: 2, small: true, crowd: `kind = "browser", count = 40, per_line = 40, download_mbps = 1.2, arrive_s = [10, 20]`,
-			faults: `{at_s = 40, do = "vanish", who = "crowd:screens", share = 0.3}`,
+			faults: `{at_s = 30, every_s = 15, do = "vanish", who = "crowd:screens", share = 0.3}`,
 			expect: []string{"dark_share <= 0", "first_picture_s.p99 <= 6", "copies_per_building.max <= 0.25"},
 		},
 	}

@@ -73,6 +73,9 @@ func (f *family) follow(parent *neighbour) {
 func (f *family) leave(now unit.Instant) {
 	lost := f.parent.id
 	f.home = f.parent.said.Head.Tag
+	if f.parent.said.SlowLine && f.s.feeds[chunk.Full].HasSmall {
+		f.s.slowUntil = now.Add(tuning.SlowLineInherited)
+	}
 	f.parent, f.path = nil, []identity.Tag{f.s.node.ID.Tag()}
 	f.s.orphaned(now, lost)
 }
@@ -189,7 +192,7 @@ func (f *family) shareDoors(hasBest bool) {
 // hello returns what the screen tells every neighbour.
 func (f *family) hello() wire.Hello {
 	s := f.s
-	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
+	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.slowUntil != 0 || s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
 	for picture := range s.feeds {
 		m.Flowing[picture], m.Tips[picture] = s.feeds[picture].Flowing, s.feeds[picture].Tip
 	}

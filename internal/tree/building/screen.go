@@ -28,57 +28,6 @@ import (
 // lookEvery is how often a screen that has neighbours, or is looking for some, looks at its feeds.
 const lookEvery = 50 * time.Millisecond
 
-// Reception is how one picture is reaching a screen.
-type Reception struct {
-	Wanted   bool         // the screen has the picture or is trying to get it
-	Parent   identity.ID  // zero if none
-	Indoors  bool         // the parent is
-	Flowing  bool         // the screen could pass the picture on
-	Healthy  bool         // the parent keeps up, or is catching up
-	Silent   bool         // nothing comes from the parent
-	Relays   bool         // the screen has children outside
-	Strained bool         // the picture comes through a queue, or with heavy loss
-	Choked   bool         // it comes too slowly as well
-	Busy     bool         // the screen's own processor holds it up
-	Forged   int          // slices that have failed verification so far
-	Late     bool         // it trails the origin by more than it should
-	Fitted   bool         // it has come fast enough for a while
-	SlowLine bool         // the line has proved too slow for it
-	HasSmall bool         // the broadcast has a small picture
-	Tip      unit.Instant // when the newest slice was signed, or zero
-	// Downlink is what the line has carried when it was full, or zero.
-	Downlink unit.Rate
-	// Introducer is an open peer that can reach the screen, or zero.
-	Introducer netip.AddrPort
-}
-
-// Receiver is the part of a node that gets one picture.
-type Receiver interface {
-	Reception(now unit.Instant) Reception
-}
-
-// Guide tells a Receiver where to get its picture.
-type Guide struct {
-	// Feeder is the neighbour to take it from, or zero if none has it.
-	Feeder identity.ID
-	// Pause says that the screen may find a place outside, but must not take it yet.
-	Pause bool
-	// StayIn says that it must not look outside at all.
-	StayIn bool
-	// Member says that the screen is below a head, which alone relays over the line.
-	Member bool
-	// Shared says that the head gets this picture, so a feed of the screen's own only competes with that.
-	Shared bool
-	// Barred says that the line has no room for this picture, so the screen must give up its place outside.
-	Barred bool
-	// SlowLine says that the head has found the line too slow for the full picture.
-	SlowLine bool
-	// Downlink is the same as in a Reception, from whichever screen was last the head.
-	Downlink unit.Rate
-	// Heir says that it should keep a standby outside.
-	Heir bool
-}
-
 // Config configures NewScreen.
 type Config struct {
 	// Node is the full picture's, which lasts as long as the process.
@@ -111,6 +60,7 @@ type Screen struct {
 	metAt      unit.Instant // when a neighbour was last heard
 	family     family
 	heir       bool
+	slowUntil  unit.Instant // unless it is zero, the screen takes no full picture from outside until then
 	search     search
 	watch      watch
 	crowding   crowding
@@ -234,6 +184,9 @@ func (s *Screen) look(now unit.Instant) {
 	if s.node.Twin == nil {
 		s.feeds[chunk.Small] = feed{}
 	}
+	if now >= s.slowUntil {
+		s.slowUntil = 0
+	}
 	had := s.merit.Picture()
 	s.merit, s.introducer = 0, netip.AddrPort{}
 	s.read(now, chunk.Small)
@@ -323,12 +276,14 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	}
 	parent := s.family.parent
 	if parent == nil {
-		barred, housed := s.crowding.shares[picture].barred, s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
+		barred := s.crowding.shares[picture].barred || picture == chunk.Full && s.slowUntil != 0
+		housed := s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
 		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred, Downlink: s.downlink}
 	}
 	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
 	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
-	stay := !s.watch.outing && !byItself
+	outing := s.watch.outing && (picture == chunk.Small || !parent.said.SlowLine || s.watch.lack == lacksFull || !s.feeds[chunk.Full].HasSmall)
+	stay := !outing && !byItself
 	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
 		g.Feeder = parent.id

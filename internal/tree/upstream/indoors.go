@@ -37,7 +37,8 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 		Flowing: u.monitor.flowing(now), Silent: l != nil && u.monitor.trouble == silent, Relays: u.down.Children.Len() > 0,
 		Healthy:  l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter && u.player.Lateness(now) < tuning.TooLateToRelay,
 		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,
-		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, SlowLine: u.shortfall.proven(), HasSmall: u.HearsOfSmall(),
+		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged,
+		SlowLine: u.shortfall.proven() || u.rest.resting() && !u.rest.forgone, HasSmall: u.HearsOfSmall(),
 	}
 	if tip := u.node.Store.Tip(); tip != nil {
 		r.Tip = tip.Time
