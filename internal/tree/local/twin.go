@@ -103,7 +103,7 @@ func (n *Node) worthKeeping(whole int) float64 {
 	if whole == 0 {
 		return 0
 	}
-	remainder := float64(n.budget())/float64(tuning.Feed(n.Rate, n.Tuning.SafeCost)) - float64(whole)
+	remainder := float64(n.budget()-n.refuge())/float64(tuning.Feed(n.Rate, n.Tuning.SafeCost)) - float64(whole)
 	return max(0, float64(n.Limits.MaxChildren-whole)-smallPerWhole*remainder) / (smallPerWhole - 1)
 }
 
