@@ -131,17 +131,17 @@ func (d *Directory) at(now unit.Instant, addr netip.AddrPort) *address {
 	return a
 }
 
-// describe tells a visitor how many screens may share its line, and how they fare.
+// describe tells a visitor how many screens its address has, and how those on its line fare.
 func (a *address) describe(now unit.Instant, line wire.Line, m *wire.Doors) {
 	unreached, squeezed, starved, full := 0, 0, 0, 0
 	for i := range a.listings {
 		l := &a.listings[i]
-		if !l.mayShare(line) {
-			continue
-		}
 		m.Screens++
 		if l.Unreached && l.proven {
 			unreached++
+		}
+		if !l.mayShare(line) {
+			continue
 		}
 		if l.Head.Merit.Picture() == wire.GetsFull && now.Sub(l.at) < tuning.LastCompanyVisit {
 			full++
@@ -177,7 +177,7 @@ func (l *listing) life() time.Duration {
 	return 2 * tuning.LoneVisitEvery
 }
 
-// mayShare reports whether the screen may be on a line. Only programs know theirs.
+// mayShare reports whether the screen seems to be on a line. Only programs know theirs, and two on one LAN can disagree.
 func (l *listing) mayShare(line wire.Line) bool { return l.line == 0 || line == 0 || l.line == line }
 
 func (a *address) find(id identity.ID) *listing {

@@ -63,14 +63,23 @@ func named(m *wire.Doors) (screens []int) {
 	return screens
 }
 
-func TestScreensHearOnlyOfTheirOwnAddressAndLine(t *testing.T) {
+func TestScreensHearOnlyOfTheirOwnAddress(t *testing.T) {
 	r, head := newDirectoryRig(100*unit.Mbps), member(1, 1, 0)
-	head.Line = 5
 	r.visit(school(1), head)
 	if m := r.visit(elsewhere, newcomer(2)); len(m.Doors) > 0 || m.Company {
 		t.Errorf("another address is told %+v", m)
 	}
-	for line, want := range map[wire.Line][]int{0: {1}, 5: {1}, 6: nil} {
+}
+
+// A bridge or a Wi-Fi extender can show one router to a LAN under several hardware addresses.
+func TestTheLineOnlyOrdersTheDoors(t *testing.T) {
+	r := newDirectoryRig(100 * unit.Mbps)
+	for n := 1; n <= 2; n++ {
+		head := member(n, n, 0)
+		head.Line = wire.Line(n)
+		r.visit(school(n), head)
+	}
+	for line, want := range map[wire.Line][]int{1: {1, 2}, 2: {2, 1}} {
 		v := newcomer(3)
 		v.Line = line
 		if got := named(r.visit(school(3), v)); !slices.Equal(got, want) {

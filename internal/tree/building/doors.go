@@ -36,7 +36,7 @@ func (a *address) doorsFor(now unit.Instant, visit *wire.Visit, random *rand.Ran
 	var found []candidate
 	for i := range a.listings {
 		l := &a.listings[i]
-		if l.ID == visit.Self.ID || l.Head.Merit&wire.FeedsIndoors == 0 || !l.mayShare(visit.Line) {
+		if l.ID == visit.Self.ID || l.Head.Merit&wire.FeedsIndoors == 0 {
 			continue
 		}
 		company, l.Absent = company || l.Head.Tag != visit.Self.Head.Tag, now.Sub(l.at) > tuning.PresentFor || l.missedAt != 0 && now >= l.missedAt
@@ -79,7 +79,7 @@ func (l *listing) oddsFor(visit *wire.Visit) odds {
 		return absent
 	case l.Spare == 0:
 		return noPlace
-	case visit.Home != 0 && (l.Head.Tag == visit.Home || l.home == visit.Home):
+	case visit.Home != 0 && (l.Head.Tag == visit.Home || l.home == visit.Home), l.line != 0 && l.line == visit.Line:
 		return sameBuilding
 	case l.Head.Screens > 1 || !l.Unreached:
 		return someBuilding
