@@ -128,11 +128,17 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 // uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
 // Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
-	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen || w.twin.slots == 0
+	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen || w.uploadIsUnused(s)
 	return w.quitting || w.leases.count(func(l *lease) bool {
 		// Beside a twin, the slots also rise as its children are sent away, so only the upload itself shows what has gone.
 		return l.slots > s.SafeSlots && alone || l.upload > s.Upload && (l.slots > s.SafeSlots || w.twin != nil)
 	}) > 0
+}
+
+// uploadIsUnused reports whether the relay has no slots though its twin leaves it the upload for some, as when it has left its line to another viewer.
+func (w *Watch) uploadIsUnused(s *tree.Status) bool {
+	twins := tuning.Feed(w.twin.rate, w.values.SafeCost) * unit.Rate(len(w.twin.leases))
+	return s.SafeSlots == 0 && (w.twin.slots == 0 || s.Upload.Times(1-tuning.OriginReserve)-twins >= tuning.Feed(s.Rate, w.values.SafeCost))
 }
 
 // feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.

@@ -33,8 +33,9 @@ type screen struct {
 	told       playout.State // as the small sink last heard
 
 	// A player can show the full chunks from upAt to lastFull. upAt is zero while the small picture has the newest second.
-	upAt     place
-	lastFull place
+	upAt       place
+	lastFull   place
+	newestFull place // whether or not it can be shown
 	// The small sink has been told all that it needs up to lastSmall.
 	lastSmall   place
 	smallPlayed bool
@@ -68,12 +69,13 @@ func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
 }
 
 // precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
+// The pictures cannot be compared, so one that is in doubt counts as repeated.
 func (p place) precedes(c place) bool {
 	const halfChunk = time.Second / 2
 	if c.run != p.run {
 		return c.Seq > p.Seq && (p.began == 0 || c.began.Sub(p.began) > halfChunk)
 	}
-	return c.Seq > p.Seq && !c.Repeats(p.Moment)
+	return c.Seq > p.Seq && !c.Repeats(p.Moment) && !c.InDoubt(p.Moment)
 }
 
 // fullShows reports whether the full picture has the newest second.
@@ -169,6 +171,9 @@ func (s *screen) takesOver(c played) bool {
 }
 
 func (s *screen) offerSmall(c played) {
+	if full := s.newestFull; full.Seq != 0 && c.Run == full.run { // the small node may not have that run's time yet
+		c.at.began = full.began.Add(c.Time.Sub(full.Time))
+	}
 	switch {
 	case !s.lastSmall.precedes(c.at):
 	case !s.fullShows():
@@ -217,12 +222,14 @@ func (s fullSink) State(state playout.State) {
 func (s fullSink) Gap(from, to uint64) { s.full.Gap(from, to) }
 
 func (s fullSink) Play(c *chunk.Chunk) {
+	full := s.played(c, chunk.Full)
+	s.newestFull = full.at
 	// The seconds that the full picture has skipped will never come.
 	if s.fullShows() && !chunk.Follows(s.lastFull.Seq, c.Seq) {
 		s.need(true)
 	}
 	s.full.Play(c)
-	s.noteFull(s.played(c, chunk.Full))
+	s.noteFull(full)
 }
 
 type smallSink struct{ *screen }
