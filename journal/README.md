@@ -63,6 +63,7 @@ describes the product as it is today.
 - [Credit: leaves lend their time](credit.md)
 - [One ledger for a peer's upload](ledger.md)
 - [One relay for each line](line-leases.md)
+- [One copy for each building](buildings.md)
 - [How many children a relay takes](fill-level.md)
 - [The least upload that carries a crowd](thin-crowds.md)
 - [Counting room by who can reach it](room-by-reach.md)
