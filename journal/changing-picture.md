@@ -61,7 +61,12 @@ The price is that a failed parent is noticed after 0.6 s instead of 0.2 s. Repor
 - The small tree's bulletins did not name the chunks that were made off air, and its root signed those that were still in the encoder. Each of a viewer's two players now also refuses what the other knows to be from off air.
 - The small picture said that the broadcast had ended before its last chunk came.
 - A full node that asks nobody went on saying "ended" after a reopening.
-- After a takeover, a higher number may repeat a second of the other picture. The screen compares times as well: signed ones on one clock, and local ones across two.
+- After a takeover, a higher number may repeat a second of the other picture. The screen compares times as well: signed ones on one clock, and local ones across two. A second in doubt is left out.
+- A grant counted the other picture's children as of the last round, and so overbooked the upload when a silent one had come back.
+- A viewer on 2.6 Mbps fetched the small picture only to relay it, and lost the full one. Without that, 110 schedules with home lines lost 876 chunks after admission instead of 1,283.
+
+With a backup origin, one schedule in eleven still has a viewer that is not back within 15 s. Three were traced, with three different courses. In two the origin said that room was short.
+The check asks for recovery below 85% of the slots, and does not count the upload that the small tree takes meanwhile. Whether that explains them is not known.
 
 ## Evictions
 
