@@ -190,7 +190,13 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 
 // judgeHold tells the tree at once when joiners are to wait or may go on, because some are about to play their first chunk.
 func (o *Origin) judgeHold(now unit.Instant) {
-	if o.desk.Hold.Judge(now, o.node.Position.Short != 0, cmp.Or(o.watching, o.node.Position.Audience)) {
+	short := o.node.Position.Short != 0
+	// A joiner that the small picture holds back has none at all. With room beyond the reserve, that would help nobody.
+	if surplus := o.gate.Surplus; o.node.Small() && surplus != 0 && o.node.Position.Short&^surplus == 0 {
+		short = false
+		o.desk.Hold.ForgetShortage()
+	}
+	if o.desk.Hold.Judge(now, short, cmp.Or(o.watching, o.node.Position.Audience)) {
 		o.signBulletin(now)
 		o.down.PositionChanged(now)
 	}

@@ -20,6 +20,9 @@ type Hold struct {
 // Told takes a viewer's word that it is falling behind.
 func (h *Hold) Told(now unit.Instant) { h.wantedUntil = now.Add(tuning.LateLasts) }
 
+// ForgetShortage says that room is no longer even nearly short.
+func (h *Hold) ForgetShortage() { h.shortUntil = 0 }
+
 // On reports whether joiners wait.
 func (h *Hold) On() bool { return h.on }
 
