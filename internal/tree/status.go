@@ -82,13 +82,15 @@ type OriginStatus struct {
 // addSmall adds the people who count themselves in the small picture's tree. For the full picture's quality, they are all in its queue.
 func (s *OriginStatus) addSmall(now unit.Instant, full, small *census.Total) {
 	s.Quality.AddQueue(small.Quality(now))
-	people := small.People(now)
-	if s.People == nil || people == nil {
+	both := census.PeopleOf(now, full, small)
+	if both == nil {
 		s.People = nil
 		return
 	}
+	s.People, s.Caveats = &both[0], full.Caveats(now, both[0])
+	people := both[1]
 	s.Small, s.People.Behind, s.People.Queued = people.Watching, s.People.Behind+people.Behind, s.People.Queued+people.Queued
-	caveats := small.Caveats(now, *people)
+	caveats := small.Caveats(now, people)
 	s.SmallByNeed = min(caveats.AllSlow, s.Small)
 	s.Caveats.TooSlow += min(caveats.TooSlow, caveats.AllSlow-s.SmallByNeed)
 	s.Caveats.OutOfReach += caveats.OutOfReach

@@ -48,3 +48,21 @@ func TestSecondsThatNeitherPictureBroughtAreCountedAsDark(t *testing.T) {
 		})
 	}
 }
+
+func TestAViewerThatChangesPictureIsCountedOnce(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	for _, save := range []bool{true, false} {
+		h.viewer.SaveData(h.now, save)
+		for range 30 {
+			h.run(0.5)
+			s := h.origin.Status(h.now).Origin
+			if s.People.Watching+s.Small != 1 || s.People.Behind+s.People.Queued != 0 {
+				t.Fatalf("after %v the origin counts %+v, and %d on the small picture", h.passed, *s.People, s.Small)
+			}
+		}
+		if small := h.origin.Status(h.now).Origin.Small; (small == 1) != save {
+			t.Errorf("after %v it counts %d on the small picture", h.passed, small)
+		}
+	}
+}
