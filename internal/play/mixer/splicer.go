@@ -11,7 +11,7 @@ import (
 // Splicer is a media.Splicer for a Chooser's picks.
 //
 // A thinned small picture has a keyframe only every few seconds.
-// So after a change down, the last full picture is held until the next keyframe comes, and the sound goes on meanwhile.
+// So after a change down or a gap, the last picture is held until the next keyframe comes, and the sound goes on meanwhile.
 //
 // The zero value is ready, and a copy goes on by itself.
 type Splicer struct {
@@ -24,22 +24,26 @@ type Splicer struct {
 	splicer  media.Splicer
 	decoding chunk.Picture // whose keyframe the decoder had last
 	keyframe media.Frame
+	holding  bool          // it has had repeated pictures since
 	last     []media.Frame // the last segment's pictures
 	stretch  uint32        // and its count of breaks
 }
 
 // Add returns the chunk's segment, or nil if a decoder must wait for a keyframe.
 func (s *Splicer) Add(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
-	seg := s.hold(picture, seq, c)
-	if seg == nil && (picture == s.decoding || c.Settings != nil) {
+	var seg *media.Segment
+	if c.Settings != nil || picture == s.decoding && !s.holding {
 		seg = s.splicer.Add(seq, c)
+	}
+	if seg == nil && picture == chunk.Small {
+		seg = s.hold(seq, c)
 	}
 	if seg == nil {
 		return nil
 	}
 	before := *s
 	if seg.Keyframe() {
-		s.decoding, s.keyframe = picture, seg.Video[0]
+		s.decoding, s.keyframe, s.holding = picture, seg.Video[0], false
 	}
 	s.last, s.stretch = seg.Video, c.Stretch
 	if s.ForVLC {
@@ -63,16 +67,16 @@ func (s *Splicer) fitToVLC(seg *media.Segment, before Splicer, sourceBreaks bool
 	seg.Settings = s.declared
 }
 
-// hold returns a segment that repeats the last full picture, if the chunk is a small one with no keyframe to start at.
-func (s *Splicer) hold(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
-	if picture != chunk.Small || s.decoding != chunk.Full || s.last == nil || c.Stretch != s.stretch || c.Settings != nil {
+// hold returns a segment that repeats the last picture with the chunk's sound, unless the source has had a break since.
+func (s *Splicer) hold(seq uint64, c media.Content) *media.Segment {
+	if s.last == nil || c.Stretch != s.stretch {
 		return nil
 	}
 	still, ok := elementary.StillAfter(s.keyframe, s.last)
 	if !ok {
 		return nil
 	}
-	c.Video = slices.Clone(c.Video)
+	c.Video, s.holding = slices.Clone(c.Video), true
 	for i := range c.Video {
 		c.Video[i].IDR, c.Video[i].Data = false, still.Next()
 	}

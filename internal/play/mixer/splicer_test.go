@@ -128,3 +128,20 @@ func TestForVLCAChangeOfPictureIsNoBreakAndFollowsSpacers(t *testing.T) {
 		t.Errorf("%d pictures were shown", shown)
 	}
 }
+
+func TestTheThinnedPicturesSoundGoesOnAfterAGap(t *testing.T) {
+	t.Parallel()
+	thinned := show(t, "", "")[chunk.Small]
+	var splicer Splicer
+	var file bytes.Buffer
+	ts, _ := media.NewTSWriter(&file)
+	for _, second := range []int{0, 2, 4, 5, 6} {
+		seg := splicer.Add(chunk.Small, uint64(1+second), thinned[second])
+		if seg == nil || len(seg.Audio) < 40 || ts.Write(seg, nil) != nil {
+			t.Fatalf("second %d is left out, or has no sound", second)
+		}
+	}
+	if shown := len(mediatest.Pictures(t, file.Bytes())); shown != 5*fps/2 {
+		t.Errorf("%d pictures were shown", shown)
+	}
+}
