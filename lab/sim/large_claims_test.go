@@ -14,6 +14,7 @@ import (
 var smallerClaims = map[string]func(*scenario.Scenario) error{
 	"alert-small":  func(s *scenario.Scenario) error { return s.Scale(0.03) },
 	"restart-rush": func(s *scenario.Scenario) error { return s.Scale(0.001) },
+	"school-lab":   func(s *scenario.Scenario) error { return s.Scale(0.5) },
 	"eclipse-failover": func(s *scenario.Scenario) error {
 		err := s.Scale(0.001)
 		s.Crowds[0].Count = 6 // the keepers
