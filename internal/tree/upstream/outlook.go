@@ -38,6 +38,9 @@ func (o *outlook) expected(now unit.Instant, late time.Duration, fed bool) time.
 	return late + (late-o.usual)*(joinTakes/driftMemory)
 }
 
+// narrowLate is how late a viewer on a narrow line gets, while it is fed, before it turns to the small picture.
+const narrowLate = 7 * time.Second
+
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
 	late, f := u.player.Lateness(now), &u.finder
@@ -52,6 +55,8 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 		return late > chokedEarly
 	case u.parent.link == nil || f.cutOff():
 		return late > cutOffLate
+	case fed && u.node.Narrow: // the small picture would take the little that the line has to catch up with
+		return late > narrowLate
 	case fed:
 		return late > cutOffLate && expected > mostLate
 	case u.streamGoesOn(now):

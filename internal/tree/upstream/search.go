@@ -234,6 +234,9 @@ func (s *search) dialMore(now unit.Instant) {
 // askNext asks the best candidates that are connected, unless answers or a first slice are about to come.
 func (s *search) askNext(now unit.Instant) {
 	room := s.breadth()
+	if s.u.node.Narrow { // two that both granted would flood the line
+		room = 1
+	}
 	for i := range s.attempts {
 		if a := &s.attempts[i]; a.granted != 0 && now < s.hedgeAt(a) {
 			return
