@@ -7,6 +7,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
 
@@ -121,9 +122,19 @@ func (mv *mover) movesDue() int {
 
 // moveOne asks a child to move, if a place is known for it.
 func (mv *mover) moveOne(now unit.Instant) {
-	if ch := easiest(mv.children.firstToGo); ch != nil {
-		mv.invite(now, ch)
+	ch := easiest(mv.children.firstToGo)
+	if ch != nil {
+		mv.invite(now, ch, mv.placeOfItsOwn(now, ch)...)
 	}
+}
+
+// placeOfItsOwn returns a free slot that nobody else is sent to, for a leaf that makes room at an open host. A server asks
+// hundreds to move at once, and they would otherwise all try the few highest places that it knows.
+func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
+	if mv.twin == nil || ch.rank.Size > 1 || !mv.node.Conns.NAT.Open() {
+		return nil
+	}
+	return mv.subtree.TakePermit(now, nil, permit.Want{Asker: &ch.link.Peer.Contact, Closed: wire.StrictIPv4.Set(), First: true})
 }
 
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
