@@ -44,8 +44,8 @@ type Gate struct {
 	heard       heard
 	retryRate   int              // Asks a second from the queue
 	waiting     waitlist.Figures // on the small picture
-	small       bool             // this is that picture's gate
-	twoPictures bool
+	small       bool             // this is the small picture's gate
+	twoPictures bool             // the origin sends both
 }
 
 // account is the room of one class.

@@ -16,11 +16,12 @@ import (
 // classes that are short of room, and does not use up a relay while the asker's class is short.
 func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Want) []wire.Offer {
 	w.Spared, w.Except = st.node.Bulletins.Newest.Tight|st.node.Position.Scarce, offers
-	if st.node.Small() || !w.First && st.node.Position.MostDemand() > 2*tuning.UrgentDemand { // a rush would use up the open relays before the bulletin could say so
+	if !w.First && st.node.Position.MostDemand() > 2*tuning.UrgentDemand { // a rush would use up the open relays before the bulletin could say so
 		w.Spared |= wire.StrictIPv4.Set()
 	}
 	w.Evenly = st.node.Position.Short&^w.Closed != 0 && !w.First
 	if st.node.Small() {
+		w.Spared |= wire.StrictIPv4.Set()
 		w.Lot, w.Via = st.node.Rand, st.node.Conns.NAT.Self().Addr
 		w.Backstop = len(offers) > 0
 	}

@@ -22,6 +22,9 @@ const maxSuspects = 64
 // handful is how many of one relay's permits are passed on together, if it has that many and no more are wanted.
 const handful = tuning.ProbedSlots / 2
 
+// backstopsPerUse is about how many backstops are handed out for each that takes a slot. The others are not counted as gone.
+const backstopsPerUse = 3
+
 // Pool holds the permits that have reached a node, one batch for each relay. Each permit is passed to the parent or
 // handed to a joiner, and not both. The pool remembers those that it has passed on, for viewers that come before joiners.
 type Pool struct {
@@ -273,7 +276,7 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	o := best.give(now, tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact))
 	if w.Lot != nil {
 		o.Permit = Single(best.Permit, uint16(w.Lot.Uint32()))
-		if w.Backstop && w.Lot.IntN(3) > 0 {
+		if w.Backstop && w.Lot.IntN(backstopsPerUse) > 0 {
 			best.given--
 		}
 	}

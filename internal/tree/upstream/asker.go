@@ -57,10 +57,11 @@ type asker struct {
 	brought       bool           // its last question for a place said that it brings room
 	wasOpen       bool           // and that anyone can reach it
 
-	toldOfSmall          bool           // an answer has said that there is a small picture
-	smallAt              netip.AddrPort // the last entry peer that said that it is in that picture's tree
-	hurriedOnce, hurried bool           // the next question is for open relays
-	spread               bool           // the question to the origin has been put off once
+	toldOfSmall bool           // an answer has said that there is a small picture
+	smallAt     netip.AddrPort // the last entry peer that said that it is in that picture's tree
+	hurried     bool           // the next question is for open relays
+	hurriedOnce bool           // no later one will be
+	spread      bool           // the question to the origin has been put off once
 
 	// From the last answer.
 	answered, queued bool
