@@ -57,9 +57,14 @@ All on a 32-core machine that other work kept over 90% busy.
 | Run | Result |
 | --- | --- |
 | The thirty programs above | Every screen played every second, and 2.1 Mbps crossed the line. |
-| Eight Chromium and four Firefox behind 5 Mbps, with the feeding tab killed; 13 runs | No chunk was skipped. 1.18 to 1.35 copies crossed, with all headers and the start. |
-| `school-lab`: 250 programs behind 10 Mbps; one run | 0 of 19,517 seconds lost, 1.05 copies, joins within 1.31 s, on 1.9 cores |
+| Eight Chromium and four Firefox behind 5 Mbps, with the feeding tab killed; 17 runs | No chunk was skipped. 1.18 to 1.35 copies crossed, with all headers and the start. |
+| `school-lab`: 250 programs behind 10 Mbps; four runs on three seeds | None of about 19,400 seconds lost in any, 1.05 to 1.07 copies, joins within 1.6 s |
 | 30 programs behind 1.2 Mbps | One small copy, and no second without a picture |
 | 30 programs behind 20 Mbps, without multicast | 1% of the seconds without a picture |
+
+The thirty programs later pulled three to six copies, in seven runs of seven, while the simulator and the lab showed one. The directory had begun to hide screens whose router had another hardware address.
+That test's router is a Linux bridge, whose address changes as computers are plugged in. The address now only orders the screens to try, and six runs of six carry one copy.
+
+With eight phones and four laptops on a 5 Mbps line, and the phones first, the start is slow: joins took up to 12 s, and 1.7% of the run's seconds were not at full quality. The machine was overloaded.
 
 Not tried: Safari, phones, Windows and macOS with their firewalls, and real Wi-Fi, which loses multicast more often than other packets.
