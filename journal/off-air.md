@@ -68,11 +68,15 @@ That showed a viewer going back to "ended" on a bulletin from before its newest 
 In seed 11391 a backup ended the show before it followed any clock, so nobody could place that end. It now names its own.
 In seed 11172 the show ended for good: an origin that had missed the reopening lost its disk, and its viewers showed it the old end. A decision that the other origin has not had now outranks what that one was shown.
 
+At c068851f, seeds 13001 to 14000 played no second twice or from off air, and lost none that was archived. Two replays had one or two seconds from off air (13686, 13701).
+In both, the process that dated the end died before its clock met the other origin's. That can be fixed: its successor has that clock on disk, and could tell of it in beacons and records.
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
 So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (apparently seed 1734). Only the readers can leave it out.
 In the same way, an origin that has the end cannot tell whether the other has reopened the show or has never heard of that end. Both sign the same slices. It stays ended until a beacon or a keeper tells it (seed 3438), and the checker still reports that.
+A reopening at an origin that dies before it has told anybody leaves the show ended (seed 13431).
 
 If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. So the reader keeps what viewers were given.
 The saved clocks have a like limit: if the computer's clock is set between two processes, and no beacon has compared the earlier clock, the stretch is placed wrongly by that much.

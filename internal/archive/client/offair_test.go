@@ -108,7 +108,7 @@ func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
 	if len(got) > 2 {
 		err = fmt.Errorf("it lists %v", got)
 	}
-	knownbug.Open(t, "Video from off air stays in the replay if its origin never hears of the end, and its clock never met the one that dated the end.", err)
+	knownbug.Open(t, "Video from off air can stay in the replay if an origin is restarted around the end, so that its clock never meets the one that dated the end.", err)
 }
 
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
