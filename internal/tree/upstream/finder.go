@@ -175,7 +175,9 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	// A newcomer that has lost its parent is a joiner again: at once if room is short, and else when it has lost its first chunk.
-	lost := f.cutOff() && u.node.Position.Short != 0 || u.parent.link == nil && u.player.Want(now) == 0
+	// One that is still fed first tries the places that its parent has named, because it frees a slot for the one that it takes.
+	moving := f.intent == wire.Displaced && trouble == healthy && len(f.attempts)+len(f.queue) > 0
+	lost := f.cutOff() && !moving && u.node.Position.Short != 0 || u.parent.link == nil && u.player.Want(now) == 0
 	if u.claim.newcomer() && lost && u.down.Children.Len() == 0 && !f.hasAsked() && f.intent != wire.Join {
 		f.clearQueue()
 		f.intent, f.began = wire.Join, now
