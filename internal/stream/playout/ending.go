@@ -14,10 +14,36 @@ type announcement struct {
 
 // Announce records whether the newest bulletin says that the broadcast has ended.
 func (p *Player) Announce(run uint64, at unit.Instant, ended bool) {
-	p.announced = announcement{run, at, ended}
+	p.announced, p.heardLast = announcement{run, at, ended}, true
+	if p.other != nil {
+		p.other.heardLast = false
+	}
 	if ended && p.Store.tip == nil {
 		p.offAir.noteBeforeJoining(run, at)
 	}
+}
+
+// shareEnding tells each of a viewer's two players of a reopening that the other has heard of.
+// A full one that has no stream is told of an end too, because it may be asking nobody.
+func (p *Player) shareEnding(now unit.Instant, full *Player) {
+	switch {
+	case p.knowsOfReopening(now, full) || p.knowsBetter(now, full) && full.Lateness(now) > giveUpAfter:
+		full.announced = p.announced
+	case full.knowsOfReopening(now, p):
+		p.announced = full.announced
+	}
+}
+
+func (p *Player) knowsOfReopening(now unit.Instant, other *Player) bool {
+	return other.state == Ended && !p.announced.ended && !p.ended(now) && p.knowsBetter(now, other)
+}
+
+// knowsBetter reports whether p has a newer bulletin than another player. Two clocks cannot be compared, so then the one that came last counts.
+func (p *Player) knowsBetter(now unit.Instant, other *Player) bool {
+	if p.announced.run == other.announced.run {
+		return p.announced.at > other.announced.at
+	}
+	return p.announced.run != 0 && (p.heardLast || p.Lateness(now) <= idleMarkValid)
 }
 
 // ended reports whether the broadcast is over. The stream says so after its last chunk, so

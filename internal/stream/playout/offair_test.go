@@ -51,3 +51,25 @@ func TestAnOldBulletinDoesNotEndAShowThatHasGoneOnSince(t *testing.T) {
 		t.Errorf("with the origin gone after a reopening, it shows %v", v.output)
 	}
 }
+
+// The picture that hears of the reopening has no fresh stream, as on a slow line.
+func TestAReopeningThatOnePictureHearsOfCountsForBoth(t *testing.T) {
+	for name, run := range map[string]uint64{"on the same clock": 1, "on another clock": 2} {
+		for _, picture := range []chunk.Picture{chunk.Full, chunk.Small} {
+			o := origin{1, 10, 0}
+			full, small := newViewer(0).ask(o), newViewer(0).ask(o)
+			expect := func(second float64, ended bool) {
+				t.Helper()
+				small.StandInFor(small.now(), &full.Player)
+				if (full.until(second).State() == Ended) != ended || (small.until(second).State() == Ended) != ended {
+					t.Errorf("%s, told in picture %v: at %v s they show %v and %v", name, picture, second, full.output, small.output)
+				}
+			}
+			small.Announce(1, o.clock(0), true)
+			full.Announce(1, o.clock(0)-1, false)
+			expect(1, true)
+			map[chunk.Picture]*viewer{chunk.Full: full, chunk.Small: small}[picture].Announce(run, o.clock(full.at), false)
+			expect(2, false)
+		}
+	}
+}

@@ -54,6 +54,7 @@ type Player struct {
 	verifier  chunk.Verifier
 	state     State
 	announced announcement
+	heardLast bool // that came after the other picture's
 	offAir    shownOffAir
 	refused   offair.Missed
 	other     *Player      // the same viewer's in the other picture, or nil
@@ -137,10 +138,7 @@ func (p *Player) WantFrom(now unit.Instant) unit.Instant {
 // for the seconds from where that has stopped, as far as they can still be played in time.
 func (p *Player) StandInFor(now unit.Instant, full *Player) {
 	p.other, full.other, p.resumeAt = full, p, 0
-	knowsBetter := p.Lateness(now) <= idleMarkValid || p.announced.run == full.announced.run && p.announced.at > full.announced.at
-	if full.Lateness(now) > giveUpAfter && p.announced.run != 0 && knowsBetter {
-		full.announced = p.announced // it may be asking nobody
-	}
+	p.shareEnding(now, full)
 	if origin := full.Clock.Now(now); origin != 0 && full.Admitted() && !p.Admitted() && full.run == full.Clock.Run {
 		// A small chunk is signed only after its full one has ended.
 		p.resumeAt = max(full.signed.Add(3*midChunk), origin.Add(-keepAge))
