@@ -23,10 +23,10 @@ import (
 )
 
 // startPair starts an origin whose link names a backup, and that backup, which has a third of the upload.
-func startPair(t *testing.T) (first, backup *node) {
+func startPair(t *testing.T, backupArgs ...string) (first, backup *node) {
 	one, two := ownPort(t), ownPort(t)
 	first = startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two)
-	backup = startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--upload", "20Mbps")
+	backup = startOrigin(t, append(backupArgs, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--upload", "20Mbps")...)
 	if backup.Link != first.Link {
 		t.Fatalf("the links are %s and %s", first.Link, backup.Link)
 	}

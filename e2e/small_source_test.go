@@ -149,3 +149,15 @@ func TestTheSmallPictureOutlivesTheFirstOrigin(t *testing.T) {
 		mediatest.FFmpeg(t, mediatest.Export(t, nextSmall(t, small)), "-xerror -i pipe:0 -f null -")
 	}
 }
+
+func TestSavingDataSurvivesATakeoverByAnOriginWithNoSmallPicture(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t, "--small", "off")
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	viewer := startViewer(t, first.Link, "--save-data")
+	nextSmall(t, followSmall(t, viewer.HTTP))
+	eventually(t, "the viewer to give the full picture up", func() bool { return viewer.status().State != "live" })
+	eventually(t, "the backup to be ready", func() bool { return backup.pair().Ready })
+	first.kill()
+	viewer.waitState("live")
+}

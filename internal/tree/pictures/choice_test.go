@@ -36,6 +36,8 @@ type home struct {
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
 
+	makesNoSmall bool
+
 	seconds   map[uint64]chunk.Picture // in which each was first played in time
 	fullSlot  time.Duration            // for how long the viewer has had one
 	smallSlot time.Duration
@@ -127,7 +129,7 @@ func (h *home) encode() {
 	if into == time.Second-frame {
 		feed.EndChunk(h.now)
 	}
-	if into == 400*time.Millisecond && h.above.last != nil {
+	if into == 400*time.Millisecond && h.above.last != nil && !h.makesNoSmall {
 		h.origin.AddSmall(h.above.last.Header, make([]byte, smallRate.Bytes(time.Second)))
 	}
 }
@@ -261,4 +263,26 @@ func TestAPolicedLineIsTriedNowAndThenAndComesBack(t *testing.T) {
 	h.run(25)
 	h.expect(chunk.Full, "")
 	h.expectEverySecond(chunk.Full, chunk.Small, chunk.Full)
+}
+
+func TestAViewerThatSavesDataTakesTheFullPictureOnceThereIsNoSmallOne(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.viewer.SaveData(h.now, true)
+	h.run(15)
+	h.expect(chunk.Small, SavingData)
+	h.makesNoSmall = true
+	before := h.viewer.Played()
+	h.run(40)
+	for seq, picture := range h.seconds {
+		if seq > before && picture == chunk.Full {
+			t.Fatal("it took the full picture while the small one was still offered")
+		}
+	}
+	h.origin.SetSmallRate(0)
+	h.run(20)
+	h.expect(chunk.Full, "")
+	h.makesNoSmall = false
+	h.origin.SetSmallRate(smallRate)
+	h.run(15)
+	h.expect(chunk.Small, SavingData)
 }

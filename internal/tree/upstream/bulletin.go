@@ -14,9 +14,11 @@ type news struct {
 	u        *Upstream
 	missed   time.Duration // for how long the stream has flowed without a fresh bulletin
 	patience time.Duration // zero until the bulletin has been missed for tuning.BulletinPatience
+	checkAt  unit.Instant  // zero unless checkOffer has a reason to ask
 }
 
 func (w *news) round(now unit.Instant) {
+	w.checkOffer(now)
 	u, n := w.u, w.u.node
 	clock, newest := &u.player.Clock, n.Bulletins.Signed
 	switch {
@@ -31,6 +33,24 @@ func (w *news) round(now unit.Instant) {
 	default:
 		w.missed += n.Rounds.Since(now)
 	}
+}
+
+// checkOffer asks whether there still is a small picture, if the viewer has given the full one up for that and does not get it.
+// An origin that has taken over may send none, and nobody would tell a viewer that asks for no place.
+func (w *news) checkOffer(now unit.Instant) {
+	u, small := w.u, w.u.small()
+	if !u.rest.forgone || small == nil || showing(small.player.State()) {
+		w.checkAt = 0
+		return
+	}
+	if now < w.checkAt {
+		return
+	}
+	if w.checkAt != 0 {
+		u.timekeeper.due = now // only the signed time shows which run's bulletins to believe
+		u.asker.askOrigin(now, wire.ToHearNews)
+	}
+	w.checkAt = now.Add(tuning.OrphanRetry + u.asker.crowdDelay() + small.asker.crowdDelay())
 }
 
 // onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.
