@@ -65,3 +65,12 @@ func (m *LossMeter) Filled(p *Player) (filled int) {
 	m.unfilled -= filled
 	return filled
 }
+
+// BeforeOther returns how many of the seconds that Read has just found lost lie before the other picture's first chunk. That one's meter cannot know of them.
+func (m *LossMeter) BeforeOther(p *Player, lost int) int {
+	if p.other == nil || !p.other.Admitted() || p.other.Chunks > keptBegins {
+		return 0
+	}
+	since := int(m.settled.Sub(p.other.begins[0]).Round(time.Second) / time.Second)
+	return max(0, lost-max(0, since))
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/census"
 )
@@ -28,18 +29,31 @@ func TestSecondsThatTheSmallPictureFilledAreNotCountedAsDark(t *testing.T) {
 }
 
 func TestSecondsThatNeitherPictureBroughtAreCountedAsDark(t *testing.T) {
-	for _, fullLater := range []float64{0, 10} {
-		t.Run(fmt.Sprint("the full picture returns ", fullLater, " s after the small one"), func(t *testing.T) {
+	outage := func(h *home) {
+		for range 1200 { // nothing arrives for 12 s
+			h.run(0.01)
+			h.inFlight = nil
+		}
+	}
+	for name, trouble := range map[string]func(*home){
+		"both return together": outage,
+		"the small one returns first": func(h *home) {
+			h.cutsFull = true
+			outage(h)
+			h.run(10)
+			h.cutsFull = false
+		},
+		"the line slows, and the small one lacks the first seconds": func(h *home) {
+			h.rate, h.makesNoSmall = 900*unit.Kbps, true
+			h.run(4)
+			h.makesNoSmall = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			h := newHome(t, fastLine)
 			h.run(10)
 			first := h.viewer.Played() + 1 - uint64(len(h.seconds))
-			h.cutsFull = true
-			for range 1200 { // nothing arrives for 12 s
-				h.run(0.01)
-				h.inFlight = nil
-			}
-			h.run(fullLater)
-			h.cutsFull = false
+			trouble(h)
 			h.run(40)
 			dark := int(h.viewer.Played()+1-first) - len(h.seconds)
 			if got := h.counted(); dark == 0 || int(got.Lost-got.Small) != dark {

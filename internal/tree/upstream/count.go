@@ -73,6 +73,8 @@ func (c *counter) countSelf(now, origin unit.Instant) {
 		c.filled += min(uint32(filled), census.MostLostAtOnce)
 		picture = wire.Picture{Lost: min(c.untold, 1), Filled: min(c.filled, 1), LagSum: lag, MaxLag: lag}
 		c.untold, c.filled = c.untold-picture.Lost, c.filled-picture.Filled
+	} else if c.u.small() != nil {
+		c.u.small().counter.untold += min(uint32(c.losses.BeforeOther(player, lost)), census.MostLostAtOnce)
 	}
 	c.relay.CountPlaying(origin, self, picture)
 	if self.Queued > 0 {
