@@ -42,3 +42,13 @@ func TestNoChildIsSentAwayWhileASlotIsFreeForIt(t *testing.T) {
 	seen := firstShowing(t, generate, 5062, 1000, breachOf(invariant.SentAway))
 	knownbug.Open(t, "After a failure, a viewer can have to give its place to an orphan though a slot is free elsewhere, which its search did not find.", seen)
 }
+
+// In this schedule an origin takes the broadcast back, whose clock is then not its own.
+func TestTheSmallPicturesViewersAreCountedOnTheBroadcastsClock(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	r := play(t, scenario.WithSmall(scenario.RandomOffAir(6149)), Options{Workers: 1})
+	if f := r.Figures[string(check.Small)]; f.Readings == 0 || f.Wrong > f.Readings/10 {
+		t.Error(f)
+	}
+}

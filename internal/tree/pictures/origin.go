@@ -91,6 +91,8 @@ type onClock struct {
 
 func (c onClock) Receive(now unit.Instant, p *wire.Packet) { c.Node.Receive(now.Add(c.ahead), p) }
 func (c onClock) Quit(now unit.Instant)                    { c.Node.Quit(now.Add(c.ahead)) }
+func (c onClock) Woke(now unit.Instant)                    { c.Node.Woke(now.Add(c.ahead)) }
+func (c onClock) Status(now unit.Instant) tree.Status      { return c.Node.Status(now.Add(c.ahead)) }
 
 func (c onClock) Advance(now unit.Instant) unit.Instant {
 	next := c.Node.Advance(now.Add(c.ahead))
