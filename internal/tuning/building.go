@@ -104,6 +104,10 @@ const (
 	SettledAfter = 10 * time.Second
 	// SettledBears is how long such a screen must be late on a full line before it goes without a picture.
 	SettledBears = 4 * time.Second
+	// CalmAfter is the least time without a queue after which a screen tries for the full picture, though its line is said to be crowded.
+	CalmAfter = 4 * time.Second
+	// QueuesApart is the time without a queue after which another counts as new. It is longer than from one keyframe to the next.
+	QueuesApart = 1500 * time.Millisecond
 	// TrySmallEvery is about the time between two tries for the small picture on a crowded line, at first. It grows fourfold.
 	TrySmallEvery = time.Second
 	// FullTriesRarer is how much rarer the tries for the full picture are.

@@ -14,9 +14,12 @@ import (
 // mostOnHearsay bounds the screens in trouble that a directory is believed about, and so how long a lie keeps a screen waiting.
 const mostOnHearsay = 30
 
+// calmFactors says how much longer a line must be calm after each sign that it is crowded.
+var calmFactors = [...]time.Duration{1, 4, 16, 32}
+
 // crowding shares a line among screens that cannot reach each other. Each that finds the line full gives its picture up for a random time:
 // first those with the full picture, then those that have just come, and last those that have long had the small one.
-// It does so only where the directory says that many at the address feel the same, so a stranger's slow line costs nobody else anything.
+// It does so only where the directory says that many at the address feel the same. They may be strangers on other lines, so a calm line overrules that.
 type crowding struct {
 	screens  int // at the address, by the directory's last answer
 	squeezed int // of those, the ones that have found their line full
@@ -24,7 +27,9 @@ type crowding struct {
 	sureUntil [2]unit.Instant
 	felt      wire.Squeeze // since the last visit
 	lookedAt  unit.Instant
-	shares    [2]share // by picture
+	queuedAt  unit.Instant // when either picture last met a queue
+	signs     int          // that the screen itself has had of a crowded line, since the full picture last lasted
+	shares    [2]share     // by picture
 }
 
 // share is one picture's use of a crowded line.
@@ -88,14 +93,43 @@ func (s *Screen) shareLine(now unit.Instant) {
 			continue
 		}
 		sh.since = cmp.Or(sh.since, now)
+		if f.Strained {
+			c.metQueue(now)
+		}
 		s.press(now, picture, passed)
 	}
 	// On a crowded line, only a screen whose small picture has long come easily tries for the full one, and only if nobody waits.
 	full, small := &c.shares[chunk.Full], &c.shares[chunk.Small]
 	easy := small.since != 0 && now.Sub(max(small.since, small.strainedAt)) > tuning.SettledAfter && now >= c.sureUntil[chunk.Small]
-	if now < c.sureUntil[chunk.Full] && full.since == 0 && !full.barred && !easy {
+	switch {
+	case full.since != 0 && now.Sub(full.since) > tuning.CrowdedFor:
+		c.signs = 0
+	case s.calm(now):
+		full.barred, full.barredUntil = false, 0
+	case now < c.sureUntil[chunk.Full] && full.since == 0 && !full.barred && !easy:
 		s.bar(now, chunk.Full, c.squeezed)
 	}
+}
+
+// metQueue counts a new queue as a sign of a shared line if the screen cannot have made it, by catching up or with the full picture.
+func (c *crowding) metQueue(now unit.Instant) {
+	if c.shares[chunk.Full].since == 0 && now.Sub(max(c.shares[chunk.Small].since, c.queuedAt)) > tuning.QueuesApart {
+		c.signs++
+	}
+	c.queuedAt = now
+}
+
+// calm reports whether the small picture has met no queue for so long that the line cannot be full, whatever others say.
+// Screens that do share a line wait for different times, and the first to overfill it makes the rest begin again.
+func (s *Screen) calm(now unit.Instant) bool {
+	c := &s.crowding
+	since := c.shares[chunk.Small].since
+	return since != 0 && now.Sub(max(since, c.queuedAt)) > s.staggered(tuning.CalmAfter*calmFactors[min(c.signs, len(calmFactors)-1)])
+}
+
+// staggered returns this screen's time between d and three times that, so that those on one line do not all act at once.
+func (s *Screen) staggered(d time.Duration) time.Duration {
+	return d + 2*d*time.Duration(s.lot)/math.MaxUint8
 }
 
 // press adds up the time for which a picture has met a full line. A queue alone counts only where the line is known to be crowded,
@@ -105,7 +139,7 @@ func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Dura
 	sh, small, sure := &c.shares[picture], picture == chunk.Small, now < c.sureUntil[picture]
 	settled := now.Sub(sh.since) > tuning.SettledAfter
 	takesBoth := c.shares[chunk.Full].since != 0 && c.shares[chunk.Small].since != 0
-	queued := f.Strained && (now < c.sureUntil[chunk.Small] || sure && !settled && sh.backoff != 0)
+	queued := f.Strained && (small || c.signs > 0) && (now < c.sureUntil[chunk.Small] || sure && !settled && sh.backoff != 0)
 	if !f.Choked && !queued || small && (takesBoth || settled && !f.Late) {
 		sh.pressure = max(0, sh.pressure-passed/2)
 		return
@@ -126,12 +160,13 @@ func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Dura
 	case f.Choked && (f.Fitted || sure): // a full picture that has never fitted shows only that the line is slow
 		c.felt = wire.FullSqueezed
 	}
-	// Each screen bears up to three times the limit, so that they do not all go at once.
-	limit += 2 * limit * time.Duration(s.lot) / math.MaxUint8
 	unanswered := s.visits.misses > visitsBeforeGoing && c.felt != wire.NoSqueeze // the line may be too full for the directory's word
-	if sh.pressure > limit && (sure || unanswered) {
+	if sh.pressure > s.staggered(limit) && (sure || unanswered) {
 		c.confirm(now, chunk.Full)
 		c.confirm(now, picture)
 		s.bar(now, picture, c.screens)
+		if !small {
+			c.signs++
+		}
 	}
 }
