@@ -245,6 +245,7 @@ func TestNoCardMakesAProgramSendToAHostOfItsChoosing(t *testing.T) {
 		"another private network":   {honest, "10.0.0.1", false},
 		"the internet":              {honest, "203.0.113.5", false},
 		"every host of the subnet":  {honest, "192.168.1.255", false},
+		"the same, on old systems":  {honest, "192.168.1.0", false},
 		"a device's own name":       {card.Card{Program: true, Name: card.NameOf(device), Port: 8009}, "", false},
 		"the same, from a browser":  {card.Card{Name: card.NameOf(device), Port: 8009}, "", false},
 		"the router's IPv6 address": {card.Card{Program: true, IPv6: netip.MustParseAddrPort("[2001:db8::1]:1900")}, "", false},

@@ -88,11 +88,15 @@ func inIPv6(subnets []netip.Prefix, theirs card.Card) netip.AddrPort {
 
 // greet repeats a greeting until ctx ends. Any host on the LAN can answer for a name, so it goes only where that host could send itself.
 func (p *Port) greet(ctx context.Context, to netip.AddrPort, hello []byte) {
-	isBroadcast := !p.OnLAN(to.Addr().Next())
-	for p.OnLAN(to.Addr()) && !isBroadcast && ctx.Err() == nil {
+	for p.isOneHost(to.Addr()) && ctx.Err() == nil {
 		p.cfg.Port.Write(datagram.Path{Remote: to, OverUDP: true}, hello)
 		wait.For(ctx, greetEvery)
 	}
+}
+
+// isOneHost reports whether an address is inside one of the program's subnets. The first and the last can stand for all its hosts.
+func (p *Port) isOneHost(a netip.Addr) bool {
+	return slices.ContainsFunc(*p.subnets.Load(), func(s netip.Prefix) bool { return s.Contains(a.Prev()) && s.Contains(a.Next()) })
 }
 
 func (p *Port) onGreeting(now time.Time, d datagram.Datagram) {
