@@ -41,6 +41,23 @@ The first version met the limits of `schools`: it lost 22 of 146,885 chunks, wit
 This is the weakest part. The line stays nearly full, and each try costs the others a little. A directory that summed what the screens receive, and dealt out places, should do better.
 It was not built, because at a carrier's address it would rule over strangers.
 
+### A calm line overrules the directory
+
+With those rules, strangers paid for each other's trouble. Three screens and an eighth of an address are soon found at a carrier. Every joiner there then waited for up to two minutes,
+and a screen with one hiccup waited 4 s for each screen at the address. A directory that kept saying "full" barred the full picture for good.
+Now a screen that meets no queue for a while tries anyway. On a line that is really shared, the first to overfill it makes a queue that restarts everybody's wait.
+
+These are means of 12 seeds. The first two crowds are 60 phones at one address, and lost nothing on the one seed that was run with addresses of their own.
+
+| Rule | Lost: own 6 Mbps lines, 40% busy for 25 s | Lost on wide lines: households of three | Dark: 30 kept apart on 20 Mbps | Dark: 60 on 10 Mbps | Dark: 30 phones on 15 Mbps |
+| --- | --- | --- | --- | --- | --- |
+| The directory's word stands | 14.2% | 4.5% | 0.14% | 57.7% | 4.4% |
+| Calm for 4 to 12 s, doubled at each sign of crowding | 3.7% | 1.9% | 0.37% | 59.6% | 4.9% |
+| The same, times four at each sign (chosen) | 4.4% | 2.0% | 0.01% | 58.8% | 4.3% |
+
+A first version counted only a screen's own failed tries as signs. On three seeds the phones were 12% dark against 6%, because each had to learn by overfilling the line.
+Strangers still lose something. To end that, a joiner would have to try the full picture first, which is what a full line cannot bear.
+
 ## Wrong guesses
 
 - **A queue shows a shared line.** Ten homes on narrow lines of their own, behind one carrier's address, each made a queue by catching up, and gave up their only picture.

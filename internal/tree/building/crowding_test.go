@@ -10,17 +10,12 @@ import (
 	"umbra/internal/tuning"
 )
 
-type receiverFunc func(unit.Instant) Reception
-
-func (f receiverFunc) Reception(now unit.Instant) Reception { return f(now) }
-
 // keptOnSmall returns how long, up to ten minutes, a directory that goes on calling the line full keeps a screen from the full picture.
 func keptOnSmall(queued func(sinceStart time.Duration) bool) time.Duration {
 	r := newScreenRig()
-	r.gets.HasSmall, r.node.Twin = true, newNode(id(1), &r.out)
-	r.Attach(chunk.Small, receiverFunc(func(now unit.Instant) Reception {
+	r.getsSmall(func(now unit.Instant) Reception {
 		return Reception{Wanted: true, Flowing: true, Healthy: true, Parent: id(9), Strained: queued(now.Sub(start))}
-	}))
+	})
 	for barred := true; barred && r.now.Sub(start) < 10*time.Minute; barred = r.Guide(chunk.Full).Barred {
 		r.hearOfCrowding(r.now, &wire.Doors{Screens: 300, Squeeze: wire.AllSqueezed, Squeezed: 300})
 		r.lookAt = r.now

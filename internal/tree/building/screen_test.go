@@ -1,6 +1,7 @@
 package building
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tuning"
+	"umbra/lab/knownbug"
 )
 
 // screenRig is one screen, whose neighbours the test plays. It is the screen's carrier and its receiver too.
@@ -53,6 +55,15 @@ func (r *screenRig) step(hellos ...wire.Hello) {
 	r.Advance(r.now)
 }
 
+type receiverFunc func(unit.Instant) Reception
+
+func (f receiverFunc) Reception(now unit.Instant) Reception { return f(now) }
+
+func (r *screenRig) getsSmall(how receiverFunc) {
+	r.gets.HasSmall, r.node.Twin = true, newNode(id(1), &r.out)
+	r.Attach(chunk.Small, how)
+}
+
 // keptIn returns how long a neighbour that goes on saying the same keeps the screen off the line.
 func (r *screenRig) keptIn(t *testing.T, m wire.Hello) time.Duration {
 	r.step(m)
@@ -82,6 +93,19 @@ func TestANeighbourThatSendsNothingCostsOnlyTime(t *testing.T) {
 	if wait := newScreenRig().keptIn(t, m); wait > 5*time.Second {
 		t.Errorf("one that says that it has the picture costs %v", wait)
 	}
+}
+
+func TestANeighbourCannotKeepAScreenOnTheSmallPicture(t *testing.T) {
+	r, m := newScreenRig(), boastfulHead()
+	m.Flowing[chunk.Small], m.Sound = true, true
+	r.getsSmall(func(unit.Instant) Reception {
+		return Reception{Wanted: true, Flowing: true, Healthy: true, Indoors: true, Parent: m.ID}
+	})
+	var seen error
+	if wait := r.keptIn(t, m); wait > 2*tuning.SmallPatience {
+		seen = fmt.Errorf("the screen did not ask for the full picture for %v", wait)
+	}
+	knownbug.Open(t, "A changed program on the local network can keep its neighbours dark for a minute, and on the small picture for hours.", seen)
 }
 
 func TestPhonesLeaveTheLastPlaceToAComputer(t *testing.T) {
