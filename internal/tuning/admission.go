@@ -41,7 +41,7 @@ const (
 	// It waits BulletinStagger longer for each level of the tree, so that it is usually only the highest that asks.
 	BulletinPatience = 10 * time.Second
 	BulletinStagger  = 2 * time.Second
-	// In a tree of over LargeCrowd peers, an origin with two pictures takes hardly any guests, because each dial to one costs it a handshake.
+	// A tree of over LargeCrowd peers has so many relays that no viewer depends on one of them, or on the origin.
 	LargeCrowd = 2000
 	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.
 	MostEntryRoom = 48

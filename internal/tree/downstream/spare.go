@@ -132,7 +132,9 @@ func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 	late := func(ch *child) bool {
 		return ch.counts() && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
 	}
-	if !cs.node.Position.Tight || !slices.ContainsFunc(cs.list, late) {
+	// A large crowd that is not short has room elsewhere for a late child. When all of it is late, as under a sagging origin, nobody could join.
+	p := &cs.node.Position
+	if !p.Tight || p.Audience > tuning.LargeCrowd && p.Short == 0 || !slices.ContainsFunc(cs.list, late) {
 		return
 	}
 	if now >= cs.lateUntil {
