@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,7 @@ func NewOrigin(cfg Config) *Origin {
 	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
 	o.feed.BootNote = bootNoteOf(cfg)
+	o.feed.Folder, _ = filepath.Abs(cfg.Dir) // this fails only if the folder cannot be opened either
 	o.feed.NoteStations(folderIn(cfg.Dir))
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {

@@ -12,14 +12,19 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
+	"umbra/lab/knownbug"
 )
 
 // restoreAmongKeepersThatMissedAFile archives "later" on three new keepers, and starts a restored origin with only the three before them.
-func restoreAmongKeepersThatMissedAFile(t *testing.T, restore func(origin *host, old string)) *swarm {
-	s := newSwarm(t, 3)
+func (s *swarm) restoreAmongKeepersThatMissedAFile(restore func(origin *host, old string)) *swarm {
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
 	old := s.stopAndCopyOrigin()
 	s.origin.start()
+	s.addAmongNewKeepersAndRestart(func() { restore(s.origin, old) })
+	return s
+}
+
+func (s *swarm) addAmongNewKeepersAndRestart(whileOff func()) {
 	s.addFrame(2000)
 	early := slices.Clone(s.keepers)
 	for _, h := range early {
@@ -33,11 +38,10 @@ func restoreAmongKeepersThatMissedAFile(t *testing.T, restore func(origin *host,
 	for _, h := range slices.Concat(s.keepers[3:], []*host{s.origin}) {
 		h.stop()
 	}
-	restore(s.origin, old)
+	whileOff()
 	for _, h := range append(early, s.origin) {
 		h.start()
 	}
-	return s
 }
 
 // syncsWithoutLaterFile watches the origin's list, once that can be copied.
@@ -64,7 +68,7 @@ func TestARestoredOriginConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) 
 		"key":  func(origin *host, _ string) { origin.wipe() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := restoreAmongKeepersThatMissedAFile(t, restore)
+			s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(restore)
 			must(t, s.syncsWithoutLaterFile(patience))
 			s.add(map[string][]byte{"since": noise(10)})
 			for _, end := range []func(){s.origin.stop, s.origin.wipe} { // the keepers see these, which says nothing of the first
@@ -92,7 +96,7 @@ func TestAKeeperThatStayedOnSparesARestoredOriginTheVouching(t *testing.T) {
 }
 
 func TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
-	s := restoreAmongKeepersThatMissedAFile(t, rollBack)
+	s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(rollBack)
 	must(t, s.syncsWithoutLaterFile(100*tick))
 	must(t, s.origin.origin.Vouch())
 	s.awaitSync()
@@ -172,4 +176,59 @@ func TestAnOriginThatWasOffConfirmsNoListAmongKeepersThatMissedTheOthersFile(t *
 	}
 	restartAll(early...)
 	must(t, s.syncsWithoutLaterFile(100*tick))
+}
+
+func TestStationsAddAfterEachOfSeveralNightsWithEverythingOff(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	for night := range time.Duration(3) {
+		s.origin.stop()
+		s.origin.cfg.ClockOffset = func() time.Duration { return (night + 1) * 16 * time.Hour }
+		restartAll(append(s.keepers, s.origin)...)
+		s.await("the station adds a file", func() bool { return s.addOneAs(east) == nil })
+	}
+
+	s.origin.stop()
+	s.origin.cfg.ClockOffset = func() time.Duration { return 100 * time.Hour }
+	for range 2 { // a second start must not hide the long break
+		restartAll(append(s.keepers, s.origin)...)
+		s.awaitTakers(3)
+		if s.addOneAs(east) == nil {
+			t.Error("the station added a file after a break of two days")
+		}
+	}
+}
+
+func TestARollbackToBeforeTheUpgradeIsNoticed(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.restoreAmongKeepersThatMissedAFile(rollBackToEarlierRelease)
+	must(t, s.syncsWithoutLaterFile(100*tick))
+	must(t, s.origin.origin.Vouch())
+	s.awaitSync()
+}
+
+func rollBackToEarlierRelease(origin *host, old string) {
+	must(origin.swarm.t, os.Remove(filepath.Join(old, archive.Folder, "noted")))
+	must(origin.swarm.t, os.RemoveAll(origin.cfg.Dir))
+	must(origin.swarm.t, os.Rename(old, origin.cfg.Dir))
+	rollBack(origin, origin.cfg.Dir)
+}
+
+func TestASnapshotFromBeforeTheUpgradeConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
+	s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(rollBackToEarlierRelease)
+	knownbug.Open(t, "If an origin's computer restarts from a snapshot from before the upgrade, it believes keepers that have been off.", s.syncsWithoutLaterFile(patience))
+}
+
+func TestAnOriginThatMovesBackConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	first := s.origin.cfg
+	s.origin.cfg.Dir = s.stopAndCopyOrigin()
+	s.origin.cfg.TempDir = t.TempDir()
+	s.origin.start()
+	s.addAmongNewKeepersAndRestart(func() { s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir })
+	knownbug.Open(t, "If an origin has moved to another computer, and is started again on the first, which has stayed on, it believes keepers that have been off.", s.syncsWithoutLaterFile(patience))
 }

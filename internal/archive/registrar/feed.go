@@ -28,6 +28,8 @@ type Feed struct {
 
 	// BootNote must be set before Open.
 	BootNote BootNote
+	// Folder tells the data folder from its copies on the same computer.
+	Folder string
 	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
 	DecisionsKnownUntil func() unit.Instant
 

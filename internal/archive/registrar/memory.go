@@ -32,29 +32,33 @@ type remembered struct {
 	Whole bool
 	// Paired says that another origin may have added to it.
 	Paired bool
+	// Folder is where the data was at the last start.
+	Folder string
 }
 
 // memory is safe for concurrent use.
 type memory struct {
 	mu      sync.Mutex
 	note    BootNote
+	folder  string
 	earlier remembered // at the start, or when the operator last vouched
 	now     remembered
 }
 
 // recall must come before the run's first checkpoint.
-func (r *Registrar) recall(note BootNote) {
+func (r *Registrar) recall(note BootNote, folder string) {
 	var found remembered
 	err := codec.CheckFile(note.Load(), bootNoteMagic, &found)
 	first := !hasMark(r.FS, notedFile)
-	upgraded := first && r.lastCheckpoint() != 0 // any note is from a trial of the upgrade on a copy
-	r.metWatcher.Store(upgraded)
+	// A note of another folder is from a trial of the upgrade on a copy. One of this folder shows a rollback to before the upgrade.
+	upgraded := first && r.lastCheckpoint() != 0 && (err != nil || found.Folder != folder)
+	r.noLongBreak.Store(upgraded)
 	if r.Fresh || upgraded || err != nil {
 		found = remembered{Heads: r.Catalogue.Heads(), Whole: r.Fresh || first}
 	}
 	found.Whole = found.Whole && !r.lostDisk // such a folder may come from another computer
 	found.Paired = found.Paired || r.checkpointer.isPaired()
-	r.memory.note = note
+	r.memory.note, r.memory.folder = note, folder
 	r.resetMemory(found)
 	if first {
 		disk.WriteFile(r.FS, notedFile, nil) // if this fails, the next start tries again
@@ -70,6 +74,7 @@ func (r *Registrar) resetMemory(to remembered) {
 
 // storeMemory needs the lock.
 func (r *Registrar) storeMemory(now remembered) {
+	now.Folder = r.memory.folder
 	r.memory.now = now
 	err := r.memory.note.Store(codec.EncodeFile(bootNoteMagic, now))
 	if err != nil {

@@ -67,7 +67,7 @@ type Registrar struct {
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
 	unwatched    atomic.Bool // see unwatched.go
-	metWatcher   atomic.Bool // a peer has been up since the last checkpoint, or the folder is being upgraded
+	noLongBreak  atomic.Bool // see mayLackRevocation
 	memory       memory
 	unwritten    unwritten
 	duty         duty
@@ -120,11 +120,12 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
-	r.recall(feed.BootNote)
+	r.recall(feed.BootNote, feed.Folder)
 	r.unwatched.Store(!r.Fresh && !r.missedNothing())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
+	r.recallStationsChecked()
 	r.checkpointer.begin(r.unknownAfter)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)

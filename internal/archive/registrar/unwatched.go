@@ -8,6 +8,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
@@ -22,8 +23,34 @@ func (r *Registrar) Unwatched() bool {
 
 // mayLackRevocation reports whether the earlier keepers' word is not enough for the stations either.
 // A revocation reaches them, unless they have been away for so long that the origin has forgotten them.
+// A peer that stayed on rules out so long a break, and so do stationsCheckedFile and an upgrade.
 func (r *Registrar) mayLackRevocation() bool {
-	return r.lacksRemembered() || r.unwatched.Load() && !r.metWatcher.Load() && -r.lastWatched() > membership.MinMemory
+	return r.lacksRemembered() || r.unwatched.Load() && !r.noLongBreak.Load() && -r.lastWatched() > membership.MinMemory
+}
+
+// stationsCheckedFile is an empty file. It says that the disk lacked no revocation at its last checkpoint, though its list was in doubt.
+// So the break counts from there, and several short ones do not add up to a long one.
+const stationsCheckedFile = "stations-checked"
+
+// markStationsChecked is for the end of the disk's check.
+func (r *Registrar) markStationsChecked() {
+	if r.unwatched.Load() && !r.lostDisk && !r.mayLackRevocation() {
+		disk.WriteFile(r.FS, stationsCheckedFile, nil) // if this fails, the break counts from earlier
+	}
+}
+
+// recallStationsChecked must come after beginDiskCheck, and before the run's first checkpoint.
+func (r *Registrar) recallStationsChecked() {
+	_, err := r.FS.Size(stationsCheckedFile)
+	if err != nil {
+		return
+	}
+	off := r.Env.Wall().Sub(time.Unix(0, r.diskCheck.Checkpoint))
+	if off <= membership.MinMemory && !r.lacksRemembered() {
+		r.noLongBreak.Store(true)
+	} else {
+		r.FS.Remove(stationsCheckedFile)
+	}
 }
 
 // seekWatcher works until the doubt has ended, and the BootNote says so.
@@ -77,7 +104,7 @@ func (r *Registrar) readWatcher(ctx context.Context) bool {
 		watched = len(stayed) > 0 && r.Gossip.Exchange(ctx, rpc.To(stayed[0])) == nil
 	}
 	if watched {
-		r.metWatcher.Store(true)
+		r.noLongBreak.Store(true)
 	}
 	return watched && r.readAllButTwo(ctx, r.keepersSince(r.Now()-last))
 }
