@@ -65,7 +65,7 @@ const MarkedKind = "marked"
 
 // isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
 func isHistory(kind string) bool {
-	return kind == offAirKind || kind == missedKind || kind == MarkedKind
+	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind
 }
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.

@@ -42,7 +42,7 @@ type BroadcasterConfig struct {
 	OnDecisions func(decision.Set)
 	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it. It must not block.
 	OnOffAir func(off offair.Missed)
-	// SignedClocks are those of earlier processes. OnClock, if set, takes each that this one signs by. It must not block.
+	// SignedClocks are those of earlier processes. OnClock, if set, takes each that this one signs or dates an end by. It must not block.
 	SignedClocks SignedClocks
 	OnClock      func(SignedClock)
 	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
@@ -158,7 +158,7 @@ type signing struct {
 }
 
 func (e signing) Play(c *chunk.Chunk) {
-	e.b.late.released, e.b.late.releasedAt = c.Header, e.b.clock.last
+	e.b.late.noteRelease(e.b.clock.last, c.Header)
 	if e.b.partner.paired() {
 		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
 		e.b.releasedAt = e.b.clock.last

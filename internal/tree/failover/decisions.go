@@ -30,11 +30,10 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 	before := b.refused()
 	merged = b.weighEnd(now, merged).KeepingEndOf(b.cfg.Decisions, now)
 	news := b.newlyOffAir(merged)
-	for _, off := range news {
-		merged = b.withMissed(now, merged, off)
-	}
+	b.awaitClocks(news)
+	merged, placed := b.nameMissed(now, merged)
 	b.adopt(merged)
-	b.tellArchive(news)
+	b.tellArchive(news, placed)
 	if refused := b.refused(); b.origin != nil && refused != nil && (before == nil || *before != *refused) {
 		b.relay.Node().Store.Withhold(*refused, now)
 		b.origin.RenewBulletin(now)
@@ -50,7 +49,7 @@ func (b *Broadcaster) recallOffAir() {
 	if len(stretches) > 0 && stretches[0].To == unit.Never {
 		_, stretches[0].To = b.cfg.Decisions.Ended() // nothing was signed once both origins had heard
 	}
-	b.tellArchive(stretches)
+	b.tellArchive(stretches, stretches)
 }
 
 // adopt carries out a new set of decisions.

@@ -87,7 +87,9 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
-	b.adopt(b.cfg.Decisions.WithEndOn(b.clockOfEnd(), max(b.wake(local), e.at+1), ended))
+	clock := b.clockOfEnd()
+	b.saveClockOfEnd(clock)
+	b.adopt(b.cfg.Decisions.WithEndOn(clock, max(b.wake(local), e.at+1), ended))
 }
 
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.

@@ -18,14 +18,25 @@ import (
 // lateWord is what the node needs for that.
 type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
-	leads      map[uint64]time.Duration
-	released   chunk.Header // the last chunk that this process gave to viewers
-	releasedAt unit.Instant // on that chunk's clock
-	untoldEnd  unit.Instant // the last end of which the other origin could not be told
-	startedAt  unit.Instant // in the machine's time
+	leads     map[uint64]time.Duration
+	released  []release // by this process, the latest last
+	unplaced  []unplacedEnd
+	untoldEnd unit.Instant // the last end of which the other origin could not be told
+	startedAt unit.Instant // in the machine's time
 }
 
-// SignedClock is a clock by which an origin has dated chunks.
+// release is the last chunk on one clock that viewers were given.
+type release struct {
+	clock, seq uint64
+	until      unit.Instant // when it was over, on that clock
+}
+
+func (w *lateWord) noteRelease(now unit.Instant, h chunk.Header) {
+	others := slices.DeleteFunc(w.released, func(r release) bool { return r.clock == h.Run })
+	w.released = bounded.Push(others, release{h.Run, h.Seq, min(now, h.Time.Add(time.Second))}, maxSignedClocks)
+}
+
+// SignedClock is a clock by which an origin has dated chunks or an end.
 type SignedClock struct {
 	Run  uint64        `json:"run"`
 	Lead time.Duration `json:"lead_ns"` // over the computer's own clock
@@ -42,6 +53,10 @@ type SignedClocks []SignedClock
 func (cs SignedClocks) With(c SignedClock) SignedClocks {
 	others := slices.DeleteFunc(slices.Clone(cs), func(old SignedClock) bool { return old.Run == c.Run })
 	return bounded.Push(others, c, maxSignedClocks)
+}
+
+func (cs SignedClocks) has(run uint64) bool {
+	return slices.ContainsFunc(cs, func(c SignedClock) bool { return c.Run == run })
 }
 
 // compareClock notes the other origin's clock, from a beacon that was on its way for at most trip.
@@ -114,16 +129,17 @@ func (b *Broadcaster) newlyOffAir(merged decision.Set) offair.Stretches {
 	})
 }
 
-// withMissed adds to a set which of this origin's chunks may be from a stretch that it has just heard of.
-func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch) decision.Set {
-	last := b.late.released
-	if dated := b.onClock(off, last.Run); dated.Clock != 0 && min(b.late.releasedAt, last.Time.Add(time.Second)) > dated.From {
-		set = set.WithMissed(now, off, dated, last.Seq)
+// withMissed adds to a set which of this origin's chunks may be from a stretch, of those that it had released when it heard of that.
+func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch, released []release) decision.Set {
+	for _, last := range released {
+		if dated := b.onClock(off, last.clock); dated.Clock != 0 && last.until > dated.From {
+			set = set.WithMissed(now, off, dated, last.seq)
+		}
 	}
 	lead, _ := b.lead(off.Clock)
 	for _, earlier := range b.cfg.SignedClocks {
 		dated := b.onClock(off, earlier.Run)
-		if dated.Clock != 0 && off.From < b.late.startedAt.Add(lead) {
+		if dated.Clock != 0 && earlier.Last != 0 && off.From < b.late.startedAt.Add(lead) {
 			set = set.WithMissed(now, off, dated, earlier.Last)
 		}
 	}
@@ -146,8 +162,8 @@ func (b *Broadcaster) noteUntold(now unit.Instant) {
 	}
 }
 
-// tellArchive gives OnOffAir some stretches, and all that origins have missed of them.
-func (b *Broadcaster) tellArchive(stretches offair.Stretches) {
+// tellArchive gives OnOffAir some stretches, and all that origins have missed of those that are new or have just been placed.
+func (b *Broadcaster) tellArchive(stretches, placed offair.Stretches) {
 	if b.cfg.OnOffAir == nil {
 		return
 	}
@@ -160,7 +176,8 @@ func (b *Broadcaster) tellArchive(stretches offair.Stretches) {
 		}
 		b.cfg.OnOffAir(offair.Missed{Stretch: dated})
 	}
-	for _, missed := range b.cfg.Decisions.MissedOf(stretches) {
+	earlier := slices.DeleteFunc(slices.Clone(placed), func(off offair.Stretch) bool { return slices.Contains(stretches, off) })
+	for _, missed := range b.cfg.Decisions.MissedOf(slices.Concat(stretches, earlier)) {
 		b.cfg.OnOffAir(missed)
 	}
 }

@@ -113,6 +113,7 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 // followPartner acts on a beacon that is no replay.
 func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.Duration, moved bool) {
 	b.compareClock(now, m, trip)
+	b.tellOfSavedClocks(now, m.Run)
 	b.mergeDecisions(now, m)
 	b.compareRuns(now, m)
 	if m.Duty != wire.Acting {

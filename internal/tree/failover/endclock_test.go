@@ -1,0 +1,59 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/offair"
+)
+
+// endAndRestart returns an origin whose earlier process ended the show so long ago, on a clock that met no other.
+func endAndRestart(at *loneBackup, ahead, ago time.Duration, hadActed bool) *loneBackup {
+	b := newLoneBackup()
+	cfg := b.cfg
+	cfg.Seed[2]++
+	cfg.OnClock = func(c SignedClock) { cfg.SignedClocks = cfg.SignedClocks.With(c) }
+	b.now = at.now.Add(ahead - ago)
+	b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+	if hadActed {
+		b.takeOver(b.now, OriginSilent)
+	}
+	b.SetEnded(b.now, true)
+	cfg.Decisions, cfg.Restarted = b.Decisions(), true
+	cfg.Seed[2]++
+	b.now = b.now.Add(ago)
+	b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+	return b
+}
+
+func TestAnOriginNamesWhatItMadeOffAirThoughTheEndsClockDiedUnmet(t *testing.T) {
+	for name, c := range map[string]struct{ hadActed, keepersFirst, changesClock bool }{
+		"the end comes with its clock":     {hadActed: true},
+		"keepers bring the end first":      {hadActed: true, keepersFirst: true},
+		"the end's clock never signed":     {},
+		"the chunks are on a former clock": {hadActed: true, changesClock: true},
+	} {
+		b := newLoneBackup()
+		var told []offair.Missed
+		b.cfg.OnOffAir = func(off offair.Missed) { told = append(told, off) }
+		b.takeOver(b.now, OriginSilent)
+		b.feed("abcd")
+		ender := endAndRestart(b, time.Hour, 3*time.Second, c.hadActed)
+		want := offair.Missed{Stretch: ender.Decisions().OffAir()[0].On(b.clock.run, -time.Hour), Last: b.Feed.signed.Seq}
+		if c.keepersFirst {
+			b.Learn(b.now, ender.Decisions().All()...)
+		}
+		if c.changesClock {
+			b.correctClock(b.now, 0)
+			b.feed("efgh")
+			ender.now = b.now.Add(time.Hour)
+		}
+		ender.followPartner(ender.now, &wire.Beacon{Run: b.clock.run, Time: b.now}, 0, false)
+		b.Learn(b.now, ender.Decisions().All()...)
+		if named := b.Decisions().Missed(); !slices.Contains(named, want) || !slices.Contains(told, want) {
+			t.Errorf("if %s, it names %v and tells the archive of %v, want %v", name, named, told, want)
+		}
+	}
+}
