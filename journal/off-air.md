@@ -69,14 +69,19 @@ In seed 11391 a backup ended the show before it followed any clock, so nobody co
 In seed 11172 the show ended for good: an origin that had missed the reopening lost its disk, and its viewers showed it the old end. A decision that the other origin has not had now outranks what that one was shown.
 
 At c068851f, seeds 13001 to 14000 played no second twice or from off air, and lost none that was archived. Two replays had one or two seconds from off air (13686, 13701).
-In both, the process that dated the end died before its clock met the other origin's. That can be fixed: its successor has that clock on disk, and could tell of it in beacons and records.
+In both, the process that dated the end died before its clock met the other origin's. Its successor has that clock on disk, and now compares it with the other origin's in a decision of the kind `end-clock`.
+The other origin keeps what it had released when it heard of the end, and names those chunks once it can place it. Seed 13686 also needed that for each clock of the process, since the backup had changed clocks meanwhile.
+With only this change on c068851f, both seeds pass.
+
+Two other ways were weighed and not built. A meeting in the chunks' records would also decide twins, order and corrections of dates, so a computer that was set between two processes would spoil the whole replay.
+Leaving out every chunk whose date falls into the stretch, on any clock, would drop a whole earlier run once a clock has been set back.
 
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
 So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (apparently seed 1734). Only the readers can leave it out.
 In the same way, an origin that has the end cannot tell whether the other has reopened the show or has never heard of that end. Both sign the same slices. It stays ended until a beacon or a keeper tells it (seed 3438), and the checker still reports that.
-A reopening at an origin that dies before it has told anybody leaves the show ended (seed 13431).
+A reopening at an origin that dies before it has told anybody leaves the show ended (seed 13431). That origin could send nothing and never came back. Its console now warns while the other origin has not confirmed an end or a reopening.
 
 If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. So the reader keeps what viewers were given.
 The saved clocks have a like limit: if the computer's clock is set between two processes, and no beacon has compared the earlier clock, the stretch is placed wrongly by that much.
