@@ -224,6 +224,7 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 
 	postBody(t, backup, "/control/end", "{}")
 	viewer.waitState("ended")
+	eventually(t, "a warning that the other origin lacks the end", func() bool { return backup.warns("backup-not-told") })
 	first = first.restart()
 	first.waitActing(false)
 	backup.kill()

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
@@ -171,6 +172,17 @@ func otherAbsent(b *httpapi.Backup) health.Warning {
 	return absent
 }
 
+var endUntold = health.Warning{
+	Code: "backup-not-told", Severity: health.Degraded,
+	Text:   "The other origin has not confirmed that you ended or reopened the show here. If it is running, it may go on as before.",
+	Advice: "Look at its console, and press the same button there if need be.",
+}
+
+func (w *pairWatch) isEndUntold() (untold bool) {
+	w.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { untold = node.EndUntold() })
+	return untold
+}
+
 func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 	b := w.pairReport(p, w.keep.Status().Origin.Paired)
 	if b == nil || time.Since(w.started) < settleBackup {
@@ -180,6 +192,7 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 		w.outOfStep = time.Now()
 	}
 	w.Health.RaiseIf(!b.Present, otherAbsent(b))
+	w.Health.RaiseIf(!b.Present && w.isEndUntold(), endUntold)
 	w.Health.RaiseIf(b.Present && onAir && !b.HasSource, health.Warning{
 		Code: "backup-no-source", Severity: health.Degraded,
 		Text:   "The origin that stands by gets no stream, so viewers would have no picture after a takeover.",

@@ -88,6 +88,20 @@ func TestAnOriginRecordsOnceThatTheOtherCouldNotBeToldOfAnEnd(t *testing.T) {
 	}
 }
 
+func TestAReopeningIsUntoldUntilTheOtherOriginHasIt(t *testing.T) {
+	b := newLoneBackup()
+	b.SetEnded(b.now, true)
+	b.partner.last.Decided = b.Decisions().Digest()
+	b.SetEnded(b.now, false)
+	for _, want := range []bool{true, false} {
+		b.mergeDecisions(b.now, &wire.Beacon{Duty: wire.StandingBy, Time: b.now})
+		if b.EndUntold() != want {
+			t.Errorf("untold is %v", !want)
+		}
+		b.partner.last.Decided = b.Decisions().Digest()
+	}
+}
+
 func TestAShortChunkJustBeforeAnEndAtTheOtherOriginWasOnAir(t *testing.T) {
 	b := newLoneBackup()
 	b.takeOver(b.now, OriginSilent)

@@ -92,6 +92,9 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	b.adopt(b.cfg.Decisions.WithEndOn(clock, max(b.wake(local), e.at+1), ended))
 }
 
+// EndUntold reports whether the last end or reopening was made here, and the other origin has not confirmed it.
+func (b *Broadcaster) EndUntold() bool { return b.ending.untold }
+
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.
 func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
 	b.ending.until, b.ending.untold = 0, true
