@@ -182,6 +182,8 @@ func (s *Screen) hopeless(now unit.Instant) bool {
 		return false
 	case q.heard == 0 && s.metAt != 0:
 		return now.Sub(q.asked) > longest
+	case q.heard == 0 && v.answeredAt == 0 && s.node.ServersSilent && len(v.ranked) > visitsBeforeGoing: // it has waited for them once already
+		return true
 	case q.heard == 0: // a line that took long to bring the screen's address may be full of other new screens
 		return now.Sub(q.asked) > max(s.silenceBorne(), min(2*q.asked.Sub(q.began), longest))
 	case now.Sub(q.heard) > longest:

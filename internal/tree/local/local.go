@@ -52,6 +52,8 @@ type Node struct {
 	Guests int
 	// Joiners is how many ask the node for a place in a second.
 	Joiners int
+	// ServersSilent says that the origin was the first to answer this viewer, though it had asked the servers in the link long before.
+	ServersSilent bool
 	// Line tells the node's line from others at its public address.
 	Line wire.Line
 	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.

@@ -363,6 +363,9 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		u.Restocked(now, m.Offers)
 		return
 	}
+	if !a.answered {
+		n.ServersSilent = q.toOrigin && len(u.supply.named) > 0 && now.Sub(q.at) < time.Second
+	}
 	// An answer that took over a second was held up, as by an origin that was frozen, and says nothing of the path.
 	a.answered, a.rtt = true, min(max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4), time.Second)
 	compared := a.observe(now, q, m.Observed)
