@@ -10,6 +10,10 @@ import (
 // Go's table of functions begins with functionsMagic, which changes whenever its layout does.
 const functionsMagic = "\xf1\xff\xff\xff\x00\x00\x01\x08"
 
+// blankName replaces the functions' names. The runtime takes a method's name apart when it is called on a nil pointer,
+// as package fmt may do, and ends the program if the name has another form.
+const blankName = "?.(*?).?"
+
 // functionsHeader is the runtime's pcHeader. Its last five fields are offsets from its own start.
 type functionsHeader struct {
 	Magic, Count, FileCount, Text        uint64
@@ -35,7 +39,7 @@ func clearDebugTables(memory []byte) {
 	binary.Decode(all, order, &header)
 	tables, entries := all[header.Tables:header.Entries], all[header.Entries:]
 	needed := map[uint32]bool{uint32(len(tables)): true} // by each table's offset; equal tables are stored once
-	names := []byte{0}
+	names := []byte("\x00" + blankName + "\x00")         // offset zero stands for no name
 	for i := range header.Count {
 		entry := entries[order.Uint32(entries[8*i+4:]):]
 		var f function
@@ -53,7 +57,7 @@ func clearDebugTables(memory []byte) {
 		if bytes.HasPrefix(name, []byte("runtime.")) || bytes.HasPrefix(name, []byte("reflect.")) {
 			f.Name, names = uint32(len(names)), append(append(names, name...), 0)
 		} else {
-			f.Name = 0
+			f.Name = 1
 		}
 		f.FileTable, f.LinesTable, f.Unit, f.StartLine = 0, 0, 0, 0
 		binary.Encode(entry, order, f)
