@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
@@ -19,6 +20,7 @@ type mover struct {
 	subtree  *Subtree
 	twin     *mover // of the other picture, or nil
 
+	clearAt       unit.Instant // when clearOpenHost next acts
 	overfullSince unit.Instant // zero while the children fit the usual slots
 }
 
@@ -97,6 +99,7 @@ func (mv *mover) shed(now unit.Instant) {
 	if overfull && cs.count(func(ch *child) bool { return ch.lease.Leaving() && !ch.suspect() && !ch.lease.MustGo() }) == 0 {
 		mv.moveOne(now)
 	}
+	mv.clearOpenHost(now)
 	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
 	switch {
 	case cs.Staying() <= mv.node.Slots():
@@ -108,6 +111,23 @@ func (mv *mover) shed(now unit.Instant) {
 		for range mv.movesDue() {
 			mv.moveOne(now)
 		}
+	}
+}
+
+// clearOpenHost asks some small children that others could feed to move, while viewers that only open hosts can feed are short of room.
+func (mv *mover) clearOpenHost(now unit.Instant) {
+	const oneIn = 12
+	n := mv.node
+	if !n.Small() || now < mv.clearAt || n.Position.Short&(wire.StrictIPv4.Set()|wire.OverIPv4.Set()) != wire.StrictIPv4.Set() || !n.Conns.NAT.Open() {
+		return
+	}
+	mv.clearAt = now.Add(tuning.MoveTime)
+	for range 1 + mv.children.Len()/oneIn {
+		ch := mv.children.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) && ch.rank.Size < tuning.LargeSubtree })
+		if ch == nil {
+			return
+		}
+		mv.invite(now, ch, mv.placeOfItsOwn(now, ch)...)
 	}
 }
 
@@ -128,10 +148,10 @@ func (mv *mover) moveOne(now unit.Instant) {
 	}
 }
 
-// placeOfItsOwn returns a free slot that nobody else is sent to, for a leaf that makes room at an open host. A server asks
+// placeOfItsOwn returns a free slot that nobody else is sent to, for a child that makes room at an open host. A server asks
 // hundreds to move at once, and they would otherwise all try the few highest places that it knows.
 func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
-	if mv.twin == nil || ch.rank.Size > 1 || !mv.node.Conns.NAT.Open() {
+	if mv.twin == nil || ch.rank.Size >= tuning.LargeSubtree || !mv.node.Conns.NAT.Open() {
 		return nil
 	}
 	return mv.subtree.TakePermit(now, nil, permit.Want{Asker: &ch.link.Peer.Contact, Closed: wire.StrictIPv4.Set(), First: true})

@@ -142,9 +142,13 @@ func (l *Lease) Invite(now unit.Instant) {
 
 // Press makes the child search for another parent. It gives up any place that it was to take.
 func (l *Lease) Press(now unit.Instant) {
-	if !l.MustGo() {
-		l.enter(now, Pressed)
-		l.Release()
+	if l.MustGo() {
+		return
+	}
+	l.enter(now, Pressed)
+	l.Release()
+	if l.intrudes { // no upload has gone, so there is a place for it somewhere
+		l.Extend(2 * l.MoveTime)
 	}
 }
 
