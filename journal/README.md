@@ -55,7 +55,7 @@ describes the product as it is today.
 
 ## The tree
 
-- [The small picture's tree](small-picture.md)
+- [The small picture's tree](small-picture.md), and [one upload for both pictures](small-room.md)
 - [When a viewer changes picture](changing-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Permits, and the reserve](permits.md)

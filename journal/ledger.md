@@ -6,7 +6,7 @@ Three [rules of the slots](slot-invariants.md) were broken so often that they fa
 
 **Design.** Each child holds one lease, with a cost, one of six states and a rank. `Ledger.Settle` is the only code that evicts.
 The new state is *pressed*: the child searches everywhere for 3 s while it is still fed. Before, a child was either offered a few places or cut off.
-A ledger is one budget, and each tree node has an account in it with its own cost. No two nodes share one in the product yet, and only unit tests do that.
+A ledger is one budget, and each tree node has an account in it with its own cost. [The two pictures' nodes share one.](small-room.md)
 
 All figures are simulated. A difference of a few schedules with `lost-to-joiner` is chance.
 
@@ -35,6 +35,11 @@ On the first 600 of them, a3342c16 had `lost-to-joiner` in 4 and lost 3,799 chun
 
 So the three rules broke in 2 of 3,500 schedules, at a cost of 0.4% of the chunks played. **But on the 1,600 fresh seeds that both versions played, viewers lost a tenth more chunks,
 and `lost-to-joiner` rose from 2 schedules to 7.** A likely cause is that feeding a pressed child spends its siblings' time where no place exists. That was not tested.
+
+At 9a6abf2f, seeds 710,001 to 710,600 had `lost-to-joiner` in 2 schedules and lost 2,824 chunks after admission, with pressed children still fed. So that was probably not the cause.
+Which change in between helped is not known. Two schedules were traced, and both had round trips of 0.5 s or more. In one, a viewer with a downlink of 2.6 Mbps
+asked three relays at once, and all three began to feed it. Such a viewer now asks one at a time. On 130 schedules with such lines, that gave 1 with a violation instead of 2,
+and lost 446 chunks instead of 342. Both differences may be chance.
 
 ## The check for `sent-away`
 
@@ -70,8 +75,8 @@ The mean time to recover is still 5.2 s there, where it was 3.7 s. On 238 other 
 
 A child that was taken beyond the free slots ranks lowest while its room has failed. That covers a joiner that stops relaying, and a liar that fails its audit.
 `few-liars` still loses a few chunks on some seeds. In the one trace, orphans went from one liar's false *free* slots to the next.
-A climber that is told to go back, and stays, is ranked by the size that it claims. So it can still have a smaller sibling evicted.
-Ranking it as owing its place would cure that, but would cost an honest climber's whole branch the stream. That was not tried.
+A climber that was told to go back, and stayed, used to be ranked by the size that it claimed, so it could have a smaller sibling evicted.
+It now owes its place, whatever its size. The fear was that an honest climber's whole branch would lose the stream. It has 9 s to find a place instead of 3, and then asks elsewhere as an orphan does.
 
 A late return to the origin needs a ticket that the origin signed. A ticket from any parent was rejected on paper, because an attacker can be its own parent.
 So a viewer that was deeper in the tree, and comes back after the 8 s for which slots are kept, takes nobody's place.

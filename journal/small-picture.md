@@ -6,8 +6,6 @@ In `crowd-small`, three quarters of 8,000 viewers are on phones, and the upload 
 The rest had no picture at all: 67% of the owed seconds were dark. Much upload lay idle in pieces smaller than one slot.
 [Making the small picture](small-picture-source.md) is about the source. This entry is about how it travels.
 
-So far only the simulator and one test on real sockets turn it on. No command does.
-
 ## What is decided
 
 | Question | Choice | The other options |
@@ -27,8 +25,8 @@ So far only the simulator and one test on real sockets turn it on. No command do
 
 ## Whose upload carries it
 
-The upload is split statically for now. The origin gives a quarter. A server gives a fixed half. Any other viewer gives nine tenths of what makes no
-whole slot, and joins the small tree to relay it if that is 800 kbps or more. Each row is one run of `crowd-small` on seed 1, with the code of ec5e3327 on top of aceefba6.
+[One upload for both pictures](small-room.md) has the present design. At first the upload was split statically. The origin gave a quarter, and a server half. Any other viewer gave nine tenths of what makes no
+whole slot, and joined the small tree to relay it if that is 800 kbps or more. Each row is one run of `crowd-small` on seed 1, with the code of ec5e3327 on top of aceefba6.
 The middle rows use `--tune SmallOfRemainder=0` and `--tune SmallAtServers=0`.
 
 | Besides the origin | Not at full quality | Dark | `lost-to-joiner`, full and small |
@@ -40,7 +38,7 @@ The middle rows use `--tune SmallOfRemainder=0` and `--tune SmallAtServers=0`.
 
 The arithmetic said that the remainders alone would leave nobody dark. That was a wrong guess: each half gains little, and together they gain more than the sum.
 The likely reason is that most remainders are in browsers, which need an open peer in the same tree to introduce them. That was not traced.
-The target is 0.1% dark, so this is far from done, and promise 4 does not yet hold for the small picture in this crowd.
+The target was 0.1% dark, and promise 4 did not hold for the small picture in this crowd.
 
 With plenty of room, in `totality`, nothing is lost and the lag's p99 is 1.37 s. But the overhead is 17%, because peers join the small tree to relay it for nobody.
 
@@ -62,9 +60,3 @@ from phones and relays alike. After 60 s, 424 of the 1,472 reachable tabs with a
 But the origin then sent 14 Mbps of control traffic and left most questions unanswered, so it counted a queue of about 90 among thousands. It counts only those whom it has answered.
 
 Both have one cure, which is not built: the queue must not ask the origin, and any entry peer must be able to measure and admit a joiner.
-
-## What is left
-
-- The two nodes must share one ledger, one pacer and one knowledge of the NAT. Today the small node's share is not strictly inside `--max-upload`, and the simulator's rules of the slots and its misbehaving peers see only the full tree.
-- A viewer in both trees is counted in both, and the console shows only the full one's count.
-- The origin must feed package `small` to the root, and the pages, players and gateways must take the second picture.
