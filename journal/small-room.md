@@ -1,0 +1,84 @@
+# One upload for both pictures
+
+## The problem
+
+[The small picture's tree](small-picture.md) first had a fixed share of each peer's upload, with a pacer and a ledger of its own.
+In `crowd-small` that left 42% of the seconds dark, and the two shares together could pass `--max-upload`.
+Nobody may be moved down for a joiner, so a slot that goes to the full picture is gone for minutes. Small room has to be kept before the crowd comes.
+
+All figures are single runs of the simulator. "Lost" is the share of seconds that were not at full quality, and its limit in `crowd-small` is 64%.
+
+## The design
+
+The two nodes of a peer share one uplink, pacer, measurement, NAT and ledger. Only the *free* room is divided: the full picture's joiners get the whole slots,
+less a share that the bulletin asks for, and the small picture's joiners get the rest. The origin steers that share by the free small slots that the summaries count.
+
+| Option | Why not |
+| --- | --- |
+| Both trees offer all free room, and the origin closes the full one when small room is low | Small joiners would take a piece of every whole slot. Not built. |
+| The bulletin gives the chance that a *free* slot goes to the small picture | A rush empties a server in 4 s, before a new figure can come. Not built. |
+| The origin computes the share from the audience's upload, with no feedback | It cannot know which relays will respond. Not built. |
+
+## Where the small room comes from
+
+These are on seed 1 at 3eccd7c5. In the first two rows the origin keeps a quarter, and a patch that was not committed replaces the share.
+
+| Source | Lost | Dark | First picture, p99 | Violations |
+| --- | --- | --- | --- | --- |
+| A fixed half at servers, by itself | 56.7% | 44% | 122 s | 21 |
+| Every peer's remainder, by itself | 59.7% | 20% | 115 s | 1 |
+| **Remainders first, and then a steered share of whole slots** | 62.1% | 0.003% | 5.9 s | 0 |
+| The same without the refuge | 61.3% | 0.006% | 6.0 s | 1 |
+
+Remainders cost almost no full places, but most are in browsers. A quarter of the crowd can be fed only by open hosts, which end up giving nearly all their upload.
+
+## What each change gained
+
+Each pair is a run before and a run after. Others were changing admission at the same time, so only large differences mean much.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The reserve counts joiners that wait with no picture. Without that, it sees no growth, because nobody gets in. | About 2,300 on the small picture at 110 s | About 5,100 |
+| Small orphans take no free whole slot unless they are in need, and a class no longer keeps room that another class lacks. The spare share also fell from 8% to 6%. | 66.6% lost | 61.0% lost |
+| A refuge at the link's servers, and a spare share of 12% | 93 chunks lost after admission on wide lines, 1.1% dark | 16, and 0.14% |
+| A server always keeps a tenth (`crowd` at 0.15) | 238 joiners dark for 10 s as the full tree filled | 46 |
+| A child that leaves an open host gets a permit of its own (one server of 350 Mbps) | 153 small slots free at open hosts | 249 |
+| A tab keeps no more whole slots than its 20 children can fill (tabs on fibre) | 199 at full quality | 245 |
+| A downlink is judged by both pictures' bytes (22 schedules with lines of 2.6 Mbps) | 8 with a violation, 386 lost after admission | 3, and 206 |
+
+## How much to keep
+
+| Spare share, for most and for those who need open hosts | Lost, seeds 1 to 3 | First picture p99 | Dark on seed 2 |
+| --- | --- | --- | --- |
+| 6% and 20% | 61.1%, 63.8%, 62.2% | 6.4, 11.6, 7.8 s | 0.10% |
+| **14% and 25%** | 62.6%, 64.6%, 62.8% | 5.5, 6.2, 6.2 s | 0.003% |
+
+Seed 2 draws the least upload, and no setting that was tried meets both of its limits. The larger reserve was chosen, because a picture matters more than its quality.
+The upload that is still unused is behind symmetric NATs: about 500 whole slots, which only the 130 open programs could take.
+
+## Other crowds
+
+These have 300 to 1,300 viewers, and a third of their servers vanish. They were played just before 2807d062, and none had a violation.
+
+| Crowd | Dark |
+| --- | --- |
+| No servers | 0.003% |
+| 300 viewers | 0.05 to 0.4% |
+| Relays first, and then only phones | 0.3 to 0.6% |
+| All come in 15 s | 0.7 to 1.3% |
+| 400 phones before any relay | 1.6 to 2.4% |
+
+The ranges are over two or three versions of the forecast. Expecting a rush without upload to last a minute gained no more than chance does here.
+Those who come first take the open hosts' full slots, and no forecast knows how many will follow.
+
+## Wrong guesses
+
+- Relays cut their upload figures 1,200 times in a run. The guess was that filling the remainder leaves no margin. In fact the small node's datagrams bypassed the shared pacer, and mending that left 65.
+- A relay with a narrow downlink was made to leave the small tree at once. That sent its children away without a search, so it was undone.
+- Letting a late child keep joiners off its relay is right for the full picture. A server always has a late one among its hundreds of small children, so that rule refused thousands of joiners.
+
+## What is left
+
+- With both pictures, 5 of the first 150 schedules of `random --lines` had `lost-to-joiner` at 0d93aef8. With one picture it is about 1 in 300. In four of the five, the viewer's downlink of 2.6 Mbps was carrying both.
+- The counts are peers' words. A liar can make the reserve too large or too small, and only the queue's part is bounded.
+- The largest run was `crowd` at 0.15 for its first 135 s, with 0.001% dark. It ended before any server failed.
