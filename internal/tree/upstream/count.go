@@ -22,6 +22,7 @@ type counter struct {
 	filled   uint32       // likewise, the lost seconds that the other picture played
 	passedAt unit.Instant // when counts last went to a parent or to the origin
 	repeatAt unit.Instant
+	spokeFor unit.Instant // the last second, on the origin's clock, in which this node counted the person
 
 	// From the origin's last answer.
 	answeredAt netip.AddrPort
@@ -60,6 +61,13 @@ func (c *counter) speaks(now unit.Instant) bool {
 // countSelf adds the viewer, and how its picture is, to the second that has begun.
 func (c *counter) countSelf(now, origin unit.Instant) {
 	self, player := c.self(now), c.u.player
+	// The two nodes begin a second at slightly different moments, and the person may change pictures in between.
+	second := origin - origin%unit.Instant(time.Second)
+	if twin := c.u.twin; twin != nil && twin.counter.spokeFor == second {
+		self = wire.People{}
+	} else if self != (wire.People{}) {
+		c.spokeFor = second
+	}
 	var picture wire.Picture
 	lost := c.losses.Read(now, player)
 	filled := c.losses.Filled(player)
