@@ -36,8 +36,10 @@ func (v *Viewer) HasSmall(has bool, small *Viewer) {
 	v.up.HasSmall(has, width)
 }
 
-// Began returns when the newest chunk that was played began, on the local clock.
-func (v *Viewer) Began() unit.Instant { return v.player.Began() }
+// Began returns when the newest chunk that was played began, on the local clock, and how much later that may have been.
+func (v *Viewer) Began() (unit.Instant, time.Duration) {
+	return v.player.Began(), v.player.Uncertainty()
+}
 
 // Narrow reports whether the viewer's downlink has little room beside its stream, so that a second one could make it late.
 func (v *Viewer) Narrow() bool { return v.node.Narrow && !v.Parent().IsZero() }

@@ -107,6 +107,14 @@ func (p *Player) Lag(now unit.Instant) time.Duration {
 // Began returns when the newest chunk began by its date, on the local clock.
 func (p *Player) Began() unit.Instant { return p.began.Add(p.doubt) }
 
+// Uncertainty returns how much later than Began the newest chunk may have begun. A slow answer tells the origin's time only roughly.
+func (p *Player) Uncertainty() time.Duration {
+	if p.beganBy != 0 {
+		return max(0, p.beganBy.Sub(p.Began()))
+	}
+	return p.Clock.offset - p.Clock.least
+}
+
 // Lateness returns the age of the newest slice that has no missing slice before it.
 func (p *Player) Lateness(now unit.Instant) time.Duration {
 	if p.Store.tip == nil {

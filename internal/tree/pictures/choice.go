@@ -116,7 +116,7 @@ func (v *Viewer) choose(now unit.Instant) {
 	v.Full.Forgo(c.forgoes)
 }
 
-func (v *Viewer) began(picture chunk.Picture) unit.Instant {
+func (v *Viewer) began(picture chunk.Picture) (unit.Instant, time.Duration) {
 	if picture == chunk.Small {
 		return v.viewer.Began()
 	}

@@ -23,8 +23,8 @@ const maxSpare = 8
 type screen struct {
 	full, small playout.Sink
 	whole       playout.Sink // takes all of the small picture; usually nil
-	// began returns when the chunk began that a picture has just played, on the local clock.
-	began func(chunk.Picture) unit.Instant
+	// began returns when the chunk began that a picture has just played, on the local clock, and how much later that may have been.
+	began func(chunk.Picture) (unit.Instant, time.Duration)
 
 	shown      uint64 // the newest number, in either picture
 	admitted   bool   // the full picture has played
@@ -54,8 +54,9 @@ func newScreen(full playout.Sink, cfg ViewerConfig) screen {
 // place is where a chunk lies in the source.
 type place struct {
 	chunk.Moment
-	run   uint64
-	began unit.Instant // on the local clock
+	run         uint64
+	began       unit.Instant  // on the local clock
+	uncertainty time.Duration // by which that may be too early
 }
 
 // played is a chunk that a node has played.
@@ -65,7 +66,8 @@ type played struct {
 }
 
 func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
-	return played{c, place{c.Moment(), c.Run, s.began(picture)}}
+	began, uncertainty := s.began(picture)
+	return played{c, place{c.Moment(), c.Run, began, uncertainty}}
 }
 
 // precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
@@ -73,7 +75,7 @@ func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
 func (p place) precedes(c place) bool {
 	const halfChunk = time.Second / 2
 	if c.run != p.run {
-		return c.Seq > p.Seq && (p.began == 0 || c.began.Sub(p.began) > halfChunk)
+		return c.Seq > p.Seq && (p.began == 0 || c.began.Sub(p.began) > halfChunk+p.uncertainty)
 	}
 	return c.Seq > p.Seq && !c.Repeats(p.Moment) && !c.InDoubt(p.Moment)
 }
@@ -172,7 +174,7 @@ func (s *screen) takesOver(c played) bool {
 
 func (s *screen) offerSmall(c played) {
 	if full := s.newestFull; full.Seq != 0 && c.Run == full.run { // the small node may not have that run's time yet
-		c.at.began = full.began.Add(c.Time.Sub(full.Time))
+		c.at.began, c.at.uncertainty = full.began.Add(c.Time.Sub(full.Time)), full.uncertainty
 	}
 	switch {
 	case !s.lastSmall.precedes(c.at):

@@ -42,26 +42,31 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"the way down reports what neither had", "f4 f:behind need s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
 		{"a takeover repeats no second", "f4 need s:live s2097156 s2097157", "f4 s:live s5-2097156 s2097157"},
 		{"nor does one on another clock", "f4 need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
+		{"even if the first clock was known only roughly", "rough f4 exact need s:live s4194308 s4194309", "f4 s:live s5-4194308 s4194309"},
 		{"nor the last chunks of the run before it", "f4 f2097160 s:live s5 s8", "f4 f2097160 s:live s5 s6-2097159 s:unused"},
 		{"a viewer that has played is never queued again", "s:live s4 s:joining s:queued wait s9 s:live", "s:live s4 s:behind s5-8 s9 s:live"},
 		{"nor behind while the full picture plays", "s:live s4 s:behind f20", "s:live s4 s:behind f20 s:unused"},
 	} {
 		var got []string
 		s := new(newScreen(recorder{"f", &got}, ViewerConfig{Small: recorder{"s", &got}}))
-		now := unit.Instant(1)
+		now, early := unit.Instant(1), time.Duration(0)
 		for event := range strings.FieldsSeq(c.nodes) {
 			sink := map[byte]playout.Sink{'f': fullSink{s}, 's': smallSink{s}}[event[0]]
 			number, _, isGap := strings.Cut(event[1:], "-")
 			seq, _ := strconv.ParseUint(strings.TrimSuffix(number, "p"), 10, 64)
 			header := chunk.Header{Seq: seq, Time: unit.Instant(chunk.PlaceOf(seq)) * unit.Instant(time.Second)}
 			header.Run = uint64(chunk.EpochOf(seq) / 3)
-			s.began = func(chunk.Picture) unit.Instant { return header.Time }
+			s.began = func(chunk.Picture) (unit.Instant, time.Duration) { return header.Time.Add(-early), early }
 			if !strings.HasSuffix(number, "p") {
 				header.Flags = chunk.Keyframe
 			}
 			switch {
 			case event == "wait":
 				now = now.Add(20 * time.Second)
+			case event == "rough":
+				early = 700 * time.Millisecond
+			case event == "exact":
+				early = 0
 			case event == "need":
 				s.need(true)
 			case event[1] == ':':
