@@ -137,6 +137,11 @@ func (v viewer) toldEnded() spans {
 	for _, change := range v.parents {
 		placeless = placeless.set(change.at, change.parent == NoProc)
 	}
+	if v.small != nil { // one that plays the small picture has no need to ask
+		onSmall := v
+		onSmall.process = v.inEitherPicture()
+		placeless = placeless.minus(onSmall.inState(stateLive))
+	}
 	asking := v.ended.widen(0, askAgainAfter)
 	return union(v.ended, asking.minus(asking.minus(placeless)))
 }

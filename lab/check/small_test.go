@@ -99,6 +99,13 @@ func TestThePromisesAreCheckedOnTheSmallPicture(t *testing.T) {
 			r.smallChunk(p, 21.2, firstSeq+19, 19)
 			r.play(p, 21, 58, 1.1)
 		}},
+		{"still ended in the full picture after a reopening", StaleReport, func(r run) {
+			r.SetEnded(at(20.1), OriginPeer, true)
+			r.SetEnded(at(20.2), OriginPeer, false)
+			p := r.smallWatcher(0, 58)
+			r.state(p, 20.1, stateEnded)
+			r.state(p, 30, stateQueued)
+		}},
 		{"up and down", "", func(r run) { r.playSmall(r.upAndDown(), 40, 58) }},
 		{"a second dropped on the way down", SilentSkip, func(r run) { r.playSmall(r.upAndDown(), 41, 58) }},
 		{"down to a picture that is called live and never comes", SilentBehind, func(r run) { r.upAndDown() }},

@@ -52,3 +52,19 @@ func TestTheSmallPicturesViewersAreCountedOnTheBroadcastsClock(t *testing.T) {
 		t.Error(f)
 	}
 }
+
+// One who counted twice in a second would be missed in the next, and be called unheard.
+func TestViewersThatChangePicturesTogetherAreCountedOnce(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	r := play(t, scenario.WithSmall(scenario.RandomOffAir(7091)), Options{Workers: 1})
+	if f := r.Figures[string(check.Unheard)]; f.Readings == 0 || f.Wrong > 0 {
+		t.Error(f)
+	}
+}
+
+func TestViewersMoveUpSoonAfterATakeover(t *testing.T) {
+	generate := func(seed uint64) *scenario.Scenario { return scenario.WithSmall(scenario.RandomOffAir(seed)) }
+	seen := firstShowing(t, generate, 5201, 40, breachOf(NotBack))
+	knownbug.Open(t, "After a takeover or a mass restart, some viewers stay on the small picture for half a minute or more, though there is room for the full one.", seen)
+}
