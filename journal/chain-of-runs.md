@@ -126,7 +126,7 @@ These are seeds of `umbra-lab replay --backup` at 6bcf5b6d.
 | 11337, later | A clock that was set back numbered a run between two that belong together. | A run stays with the one that it continues. |
 | 2355, 1752 | Two of four keepers had been caught cheating, so only two hosts counted. | The checker was wrong. It now leaves out keepers that did cheat and were caught. |
 | 2538 | An origin with 6 Mbps was working off a backlog. All was archived in a longer run. | None |
-| 4080 | A checkpoint covered entries that were not archived yet, and the report that names those was from before a freeze. | Only heads that were known at the last report count. It stays open for an origin that has heard no report. |
+| 4080 | A checkpoint covered entries that were not archived yet, and the report that names those was from before a freeze. | At first only heads that were known at the last report counted, which did not help an origin that had heard no report. Now the checkpoint itself names those entries, and both that rule and the list in the report are gone. |
 | 2505, 2547 | They no longer failed. | None |
 
 ## Wrong turns

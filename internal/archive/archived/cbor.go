@@ -50,6 +50,22 @@ func (r *items) heads() Heads {
 	return heads
 }
 
+// indexes gives nil if there are none.
+func (r *items) indexes() Indexes {
+	count := r.length()
+	if count <= 0 {
+		return nil
+	}
+	all := Indexes{}
+	for range count {
+		log := r.number()
+		for range r.length() {
+			all[log] = append(all[log], uint32(r.number()))
+		}
+	}
+	return all
+}
+
 // next reads an item's head, which gives a number or a length, and a string's bytes. An array's items follow it.
 func (r *items) next() (number uint64, text []byte) {
 	if len(*r) == 0 {

@@ -25,6 +25,9 @@ const MaxRuns = 4096
 // Heads says how many entries of each run's log a catalogue has.
 type Heads map[uint64]uint32
 
+// Indexes names some entries of each run's log.
+type Indexes map[uint64][]uint32
+
 // Ahead reports whether h has an entry that other lacks.
 func (h Heads) Ahead(other Heads) bool {
 	for run, count := range h {
@@ -74,8 +77,9 @@ type Checkpoint struct {
 	// Closed says that the operator has closed the archive, so that Heads is all of it for good.
 	Closed bool
 	// Unwatched says that the run's disk was lost or restored, and that nobody who was up meanwhile has answered for that time.
-	// It is left out unless it is set.
 	Unwatched bool
+	// Unfinished has the entries that one of two origins has signed and not yet called archived. Heads may have passed over them.
+	Unfinished Indexes
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -84,7 +88,11 @@ type SignedCheckpoint []byte
 // Sign is for the origin, which brings the CBOR encoder that a browser does without.
 func (c Checkpoint) Sign(origin ed25519.PrivateKey, encode func(any) []byte) SignedCheckpoint {
 	body := encode(c)
-	if !c.Unwatched { // it is the last byte, and the first counts the fields
+	// The last fields are left out unless they are set. Each is then one byte, and the first byte counts the fields.
+	for _, set := range []bool{len(c.Unfinished) > 0, c.Unwatched} {
+		if set {
+			break
+		}
 		body = body[:len(body)-1]
 		body[0]--
 	}
@@ -99,11 +107,12 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	}
 	r := items(body)
 	fields := r.length()
-	if fields < 6 || fields > 11 {
+	if fields < 6 || fields > 12 {
 		return c, errors.New("the checkpoint is of a later version")
 	}
 	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
 	c.Machine, c.Paired, c.UnknownAfter, c.Closed, c.Unwatched = r.number(), r.flag(), r.integer(), r.flag(), r.flag()
+	c.Unfinished = r.indexes()
 	return c, nil
 }
 

@@ -27,6 +27,7 @@ type checkpointer struct {
 	// knownUntil is the end of what the disk knew of at the start, in Unix nanoseconds.
 	knownUntil   int64
 	unknownAfter func() int64
+	unfinished   func() archived.Indexes
 
 	mu     sync.Mutex
 	latest catalogue.Checkpoint
@@ -57,9 +58,9 @@ func newCheckpointer(node *membership.Node, recovering, unwatched *atomic.Bool, 
 	return c
 }
 
-// begin signs the run's first checkpoint. unknownAfter gives that field for each one.
-func (c *checkpointer) begin(unknownAfter func() int64) {
-	c.unknownAfter = unknownAfter
+// begin signs the run's first checkpoint. unknownAfter and unfinished give those fields for each one.
+func (c *checkpointer) begin(unknownAfter func() int64, unfinished func() archived.Indexes) {
+	c.unknownAfter, c.unfinished = unknownAfter, unfinished
 	c.sign()
 	c.node.Freshness.SaveCheckpoints()
 }
@@ -193,6 +194,9 @@ func (c *checkpointer) publish() {
 	now, wall := c.node.Now(), catalogue.Nanos(c.node.Env.Wall())
 	if c.latest.Paired = c.latest.Paired || paired; !c.latest.Paired && !unsure {
 		c.covered, c.met = now, now
+	}
+	if c.latest.Paired { // only the other origin reads it
+		c.latest.Unfinished = c.unfinished()
 	}
 	// Both ends are counted back from now, so setting the clock moves the span and never stretches it.
 	c.latest.From = wall - int64(now-c.began)

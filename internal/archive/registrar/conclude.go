@@ -42,6 +42,7 @@ func (r *Registrar) conclude(ctx context.Context, signed catalogue.Signed, e *ca
 		}
 		holders = counted
 		if age := r.Now() - asked; hasQuorum(holders) && (age <= promptRound || round > 1 && age <= ackLife) {
+			r.unannounced.finish(e)
 			r.checkpointer.sign(signed.Position())
 			r.unmarkSigning(e)
 			r.unannounced.remove(e)

@@ -69,7 +69,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	}
 	r.backlog.take(report)
 	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
-	r.unconfirmed.take(report)
+	r.unconfirmed.follow(report.Run)
 	return true
 }
 
@@ -96,7 +96,7 @@ func (r *Registrar) standing() rpc.Report {
 
 func (r *Registrar) report() rpc.Report {
 	report := r.standing()
-	report.Unarchived, report.Unannounced = r.stream.spool.ranges(rpc.MaxReported), r.unannounced.positions(rpc.MaxReported)
+	report.Unarchived = r.stream.spool.ranges(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Inherited = r.backlog.counts()
 	unknown := r.stream.feed.CountUnknown(Unknown{})

@@ -126,7 +126,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
 	r.recallStationsChecked()
-	r.checkpointer.begin(r.unknownAfter)
+	r.checkpointer.begin(r.unknownAfter, r.unannounced.unfinished)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders

@@ -2,9 +2,11 @@ package registrar
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
 )
@@ -14,6 +16,8 @@ import (
 type unannounced struct {
 	mu      sync.Mutex
 	entries map[entryKey]signedAt
+	// tries has where each of them and its repeats are in the logs, until one is finished.
+	tries map[entryKey][]catalogue.Position
 }
 
 // entryKey is the same for an entry and its repeats.
@@ -38,7 +42,10 @@ func (u *unannounced) add(at catalogue.Position, e *catalogue.Entry, repeat bool
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.entries == nil {
-		u.entries = map[entryKey]signedAt{}
+		u.entries, u.tries = map[entryKey]signedAt{}, map[entryKey][]catalogue.Position{}
+	}
+	if tries := u.tries[keyOf(e)]; !slices.Contains(tries, at) {
+		u.tries[keyOf(e)] = append(tries, at)
 	}
 	if _, known := u.entries[keyOf(e)]; !known || !repeat {
 		u.entries[keyOf(e)] = signedAt{e, at, repeat}
@@ -64,17 +71,31 @@ func (u *unannounced) remove(e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	delete(u.entries, keyOf(e))
+	delete(u.tries, keyOf(e))
 }
 
-// positions returns the first so many.
-func (u *unannounced) positions(most int) (all []catalogue.Position) {
+// finish notes that an entry is archived, ahead of the checkpoint that says so.
+func (u *unannounced) finish(e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, e := range u.entries {
-		all = append(all, e.at)
-	}
+	delete(u.tries, keyOf(e))
+}
+
+// maxUnfinished keeps a checkpoint small. It is several times the entries that are deposited at once.
+const maxUnfinished = 256
+
+// unfinished returns the entries for a checkpoint to name.
+func (u *unannounced) unfinished() archived.Indexes {
+	u.mu.Lock()
+	all := slices.Concat(slices.Collect(maps.Values(u.tries))...)
+	u.mu.Unlock()
 	slices.SortFunc(all, comparePositions)
-	return all[:min(len(all), most)]
+	all = slices.Compact(all)
+	indexes := archived.Indexes{}
+	for _, at := range all[:min(len(all), maxUnfinished)] {
+		indexes[at.Run] = append(indexes[at.Run], at.Index)
+	}
+	return indexes
 }
 
 func comparePositions(a, b catalogue.Position) int {

@@ -15,7 +15,7 @@ import (
 )
 
 // An entry of the other origin reaches this one's catalogue as soon as it is signed, and may never reach three hosts.
-// So its items count as archived only on that origin's word, or once that is silent, on the word of three holders.
+// So its items count as archived only on the word of that origin's checkpoints, or once that is silent, on the word of three holders.
 
 // maxRechecked entries have their holders asked at once.
 const maxRechecked = 8
@@ -36,30 +36,27 @@ func (t *tally) add(e *catalogue.Entry) {
 // unconfirmed holds the other origin's entries whose items do not count yet. The zero value is ready for concurrent use.
 type unconfirmed struct {
 	mu sync.Mutex
-	// reported has each run of the other origin that has been heard or was its latest, with the entries that its last report called unannounced.
-	reported map[catalogue.RunID][]catalogue.Position
-	// A checkpoint passes over entries that are still unannounced, and only a report names those. So of a run that has been heard,
-	// only the heads count that were known at its last report. announced has each run's as of the last review.
-	announced, atReport map[catalogue.RunID]catalogue.Heads
-	entries             map[catalogue.Position]*catalogue.Entry // as of the last review
+	// followed has each run of the other origin that has been heard, or was its latest.
+	followed map[catalogue.RunID]bool
+	entries  map[catalogue.Position]*catalogue.Entry // as of the last review
 	// confirmed has those that are archived, whatever their own origin knew.
 	confirmed map[catalogue.Position]bool
 	// held counts the items of entries, and unreviewed those of all entries that have come since the last review began.
 	held, unreviewed tally
 }
 
-func (u *unconfirmed) take(report rpc.Report) {
+// follow takes a run of the other origin that has been heard.
+func (u *unconfirmed) follow(run catalogue.RunID) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.begin()
-	u.reported[report.Run], u.atReport[report.Run] = report.Unannounced, u.announced[report.Run]
+	u.followed[run] = true
 }
 
 // begin notes that there are two origins. It needs the lock.
 func (u *unconfirmed) begin() {
-	if u.reported == nil {
-		u.reported, u.confirmed = map[catalogue.RunID][]catalogue.Position{}, map[catalogue.Position]bool{}
-		u.atReport = map[catalogue.RunID]catalogue.Heads{}
+	if u.followed == nil {
+		u.followed, u.confirmed = map[catalogue.RunID]bool{}, map[catalogue.Position]bool{}
 	}
 }
 
@@ -76,8 +73,8 @@ func (u *unconfirmed) expect(checkpoints []catalogue.Checkpoint, machine uint64)
 			latest = point
 		}
 	}
-	if _, heard := u.reported[latest.Run]; latest.Run != 0 && !heard {
-		u.reported[latest.Run] = nil
+	if latest.Run != 0 {
+		u.followed[latest.Run] = true
 	}
 }
 
@@ -92,7 +89,7 @@ func (r *Registrar) reviewUnconfirmed() {
 func (u *unconfirmed) arrived(e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.reported != nil {
+	if u.followed != nil {
 		u.unreviewed.add(e)
 	}
 }
@@ -113,29 +110,31 @@ func (u *unconfirmed) count() tally {
 // review finds the entries anew. own are those that this origin has not announced, whose items are left out already.
 func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Checkpoint, own *unannounced) {
 	u.mu.Lock()
-	reported, confirmed, known, reviewed := maps.Clone(u.reported), maps.Clone(u.confirmed), u.entries, u.unreviewed
+	followed, confirmed, known, reviewed := maps.Clone(u.followed), maps.Clone(u.confirmed), u.entries, u.unreviewed
 	u.mu.Unlock()
-	if reported == nil {
+	if followed == nil {
 		return
 	}
-	announced := map[catalogue.RunID]catalogue.Heads{}
+	announced, unfinished := map[catalogue.RunID]catalogue.Heads{}, map[catalogue.Position]bool{}
 	for _, point := range checkpoints {
+		if !followed[point.Run] {
+			continue
+		}
 		announced[point.Run] = point.Heads
+		for log, indexes := range point.Unfinished {
+			for _, index := range indexes {
+				unfinished[catalogue.Position{Run: log, Index: index}] = true
+			}
+		}
 	}
-	u.mu.Lock()
-	u.announced = maps.Clone(announced)
-	maps.Copy(announced, u.atReport)
-	u.mu.Unlock()
 	inDoubt := func(at catalogue.Position) bool {
 		run := archived.RunOf(at.Run)
-		unannounced, heard := reported[run]
-		return heard && !confirmed[at] && (at.Index >= announced[run][at.Run] || slices.Contains(unannounced, at))
+		return !confirmed[at] && (unfinished[at] || followed[run] && at.Index >= announced[run][at.Run])
 	}
-	var candidates []catalogue.Position
+	candidates := slices.Collect(maps.Keys(unfinished))
 	for log, count := range c.Heads() {
-		if unannounced, heard := reported[archived.RunOf(log)]; heard {
-			candidates = append(candidates, unannounced...)
-			for index := announced[archived.RunOf(log)][log]; index < count; index++ {
+		if run := archived.RunOf(log); followed[run] {
+			for index := announced[run][log]; index < count; index++ {
 				candidates = append(candidates, catalogue.Position{Run: log, Index: index})
 			}
 		}

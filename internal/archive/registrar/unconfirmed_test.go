@@ -1,14 +1,12 @@
 package registrar
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/rpc"
-	"umbra/lab/knownbug"
 )
 
 func TestTheOtherOriginsEntriesWaitForItsWordBeforeItHasBeenHeard(t *testing.T) {
@@ -42,42 +40,33 @@ func TestAnEntryThatComesAheadOfItsCheckpointWaitsForTheNextReview(t *testing.T)
 	}
 }
 
-func TestACheckpointFromAfterTheLastReportVouchesForNoEntry(t *testing.T) {
+// The checkpoints cover all five entries, since the last is archived first.
+func TestAnOriginCountsNoEntryThatTheOtherHasLeftUnfinished(t *testing.T) {
 	run := newOriginRun(t, 0, time.Now())
 	for content := range byte(5) {
 		run.addAs(string('a'+rune(content)), content+1)
 	}
-	var u unconfirmed
-	leftOut := func(announced catalogue.Heads) int64 {
-		u.review(run.Catalogue, []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: announced}}, new(unannounced))
-		return u.count().files
+	for _, heard := range []bool{false, true} {
+		var theirs unannounced
+		var entries []*catalogue.Entry
+		for index := range uint32(5) {
+			at := catalogue.Position{Run: run.log, Index: index}
+			_, e := run.Catalogue.At(at)
+			theirs.add(at, e, false)
+			entries = append(entries, e)
+		}
+		var u unconfirmed
+		if heard {
+			u.follow(archived.RunOf(run.log))
+		}
+		for left, e := range slices.Backward(entries) {
+			theirs.finish(e)
+			points := []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: catalogue.Heads{run.log: 5}, Machine: 2, Paired: true, Unfinished: theirs.unfinished()}}
+			u.expect(points, 1)
+			u.review(run.Catalogue, points, new(unannounced))
+			if got := u.count().files; got != int64(left) {
+				t.Errorf("with %d entries unfinished, %d are left out (the other origin was heard: %v)", left, got, heard)
+			}
+		}
 	}
-	report := rpc.Report{Run: archived.RunOf(run.log)}
-	u.take(report)
-	leftOut(catalogue.Heads{run.log: 2})
-	u.take(report)
-	if got := leftOut(catalogue.Heads{run.log: 5}); got != 3 {
-		t.Errorf("with no word of the last three entries, %d are left out", got)
-	}
-	report.Unannounced = []catalogue.Position{{Run: run.log, Index: 3}}
-	u.take(report)
-	if got := leftOut(catalogue.Heads{run.log: 5}); got != 1 {
-		t.Errorf("with one entry reported as unannounced, %d are left out", got)
-	}
-}
-
-// The second entry is archived, and the first is not. The checkpoint covers both.
-func TestAnOriginThatNeverHeardTheOtherCountsNoEntryThatIsUnfinished(t *testing.T) {
-	run := newOriginRun(t, 0, time.Now())
-	run.addAs("a", 1)
-	run.addAs("b", 2)
-	points := []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: catalogue.Heads{run.log: 2}, Machine: 2, Paired: true}}
-	var u unconfirmed
-	u.expect(points, 1)
-	u.review(run.Catalogue, points, new(unannounced))
-	var seen error
-	if u.count().files == 0 {
-		seen = errors.New("it counts both")
-	}
-	knownbug.Open(t, "An origin that starts while the other is out of reach can count a few of that one's items as archived before three hosts have their entries.", seen)
 }

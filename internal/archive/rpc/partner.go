@@ -2,7 +2,7 @@ package rpc
 
 import "umbra/internal/archive/catalogue"
 
-// MaxReported is the most ranges of chunks, entries or telescopes that a Report names.
+// MaxReported is the most ranges of chunks or telescopes that a Report names.
 const MaxReported = 64
 
 // Confer swaps the reports of a broadcast's two origins. Only they may call it, and both answer, whichever acts.
@@ -29,8 +29,6 @@ type Report struct {
 	Inherited  Missing
 	// LossesUnknown counts the times for which it cannot say how much it lost, and OthersUnknown those that the other origin has ever reported.
 	LossesUnknown, OthersUnknown int64
-	// Unannounced are entries that it has signed, and whose items it does not count as archived.
-	Unannounced []catalogue.Position
 	// Telescopes names those for which it knows of a station.
 	Telescopes []string
 }
