@@ -108,7 +108,7 @@ func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
 	if len(got) > 2 {
 		err = fmt.Errorf("it lists %v", got)
 	}
-	knownbug.Open(t, "Video from off air can stay in the replay if an origin is restarted around the end, so that its clock never meets the one that dated the end.", err)
+	knownbug.Open(t, "Video from off air can stay in the replay if the origin that ended the show fails before the two have compared clocks, and then stays off or loses its disk, or the other restarts before it is back.", err)
 }
 
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
