@@ -58,6 +58,7 @@ describes the product as it is today.
 - [The small picture's tree](small-picture.md), and [one upload for both pictures](small-room.md)
 - [When a viewer changes picture](changing-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
+- [Admission in a standing shortage](waitlist.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
 - [Credit: leaves lend their time](credit.md)

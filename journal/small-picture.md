@@ -59,4 +59,4 @@ Another 300 slots are behind symmetric NATs, and never get in.
 from phones and relays alike. After 60 s, 424 of the 1,472 reachable tabs with a slot to give were still queued, and 345 of them had never been measured. With no limit on handshakes, 69 were queued, and the room used rose from 0.46 to 0.53.
 But the origin then sent 14 Mbps of control traffic and left most questions unanswered, so it counted a queue of about 90 among thousands. It counts only those whom it has answered.
 
-Both have one cure, which is not built: the queue must not ask the origin, and any entry peer must be able to measure and admit a joiner.
+Both have one cure: the queue must not ask the origin, and any entry peer must be able to measure and admit a joiner. [The waitlist](waitlist.md) does that.

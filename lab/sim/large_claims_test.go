@@ -52,10 +52,10 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 }
 
 // tooCostly have limits that mean something only at their full size, which takes too long.
-var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush"}
+var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab", "crowd-small", "origin-sags"}
+var targets = []string{"crowd", "crowd-lab", "crowd-small"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte
