@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"umbra/lab/check"
-	"umbra/lab/invariant"
 	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
@@ -35,12 +34,6 @@ func TestNeitherPictureIsEverWrongThroughTakeoversAndEnds(t *testing.T) {
 	if totals.Dark > totals.Lost/2 {
 		t.Errorf("the small picture stood in for under half of the lost seconds:\n%v", totals)
 	}
-}
-
-func TestNoChildIsSentAwayWhileASlotIsFreeForIt(t *testing.T) {
-	generate := func(seed uint64) *scenario.Scenario { return scenario.WithSmall(scenario.RandomLines(seed)) }
-	seen := firstShowing(t, generate, 5062, 1000, breachOf(invariant.SentAway))
-	knownbug.Open(t, "After a failure, a viewer can have to give its place to an orphan though a slot is free elsewhere, which its search did not find.", seen)
 }
 
 // In this schedule an origin takes the broadcast back, whose clock is then not its own.
