@@ -202,6 +202,8 @@ func (st *Subtree) gather(ch *child) {
 		route, ok := c.Route.Through(ch.seat)
 		if c.Route == 0 { // the child itself, which may climb only on an upload that it has shown
 			c.Rank, ok = ch.rank, ch.audit.tested() || ch.rank.Slots == 0
+			// An overbooked relay could give the place that it leaves to nobody, nor take it back.
+			ok = ok && (st.node.Position.Full == 0 || st.node.Account.Counted() <= st.node.MostKept())
 		}
 		if c.Route = route; ok && int(c.Depth) > depth {
 			st.matcher.AddClimber(c)
