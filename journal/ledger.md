@@ -77,6 +77,7 @@ A child that was taken beyond the free slots ranks lowest while its room has fai
 `few-liars` still loses a few chunks on some seeds. In the one trace, orphans went from one liar's false *free* slots to the next.
 A climber that was told to go back, and stayed, used to be ranked by the size that it claimed, so it could have a smaller sibling evicted.
 It now owes its place, whatever its size. The fear was that an honest climber's whole branch would lose the stream. It has 9 s to find a place instead of 3, and then asks elsewhere as an orphan does.
+One honest climber was still evicted, because its old parent was overbooked and could take neither it nor the displaced peer. The child of such a relay no longer climbs in a full tree.
 
 A late return to the origin needs a ticket that the origin signed. A ticket from any parent was rejected on paper, because an attacker can be its own parent.
 So a viewer that was deeper in the tree, and comes back after the 8 s for which slots are kept, takes nobody's place.

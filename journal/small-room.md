@@ -56,6 +56,9 @@ Each pair is a run before and a run after. Others were changing admission at the
 Seed 2 draws the least upload, and no setting that was tried meets both of its limits. The larger reserve was chosen, because a picture matters more than its quality.
 The upload that is still unused is behind symmetric NATs: about 500 whole slots, which only the 130 open programs could take.
 
+At 9af46764, apart from two changes to counts and the screen, seed 1 met every limit. Seed 2 lost 64.6% and had a first picture p99 of 6.8 s.
+Seed 3 met the limits, but one child was sent away while a slot was free elsewhere. No seed had over 0.007% dark. The run in the table's last row had two `lost-to-joiner` on seed 1, as the servers vanished.
+
 ## Other crowds
 
 These have 300 to 1,300 viewers, and a third of their servers vanish. They were played just before 2807d062, and none had a violation.

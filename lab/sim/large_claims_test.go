@@ -55,7 +55,7 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab", "crowd-small"}
+var targets = []string{"crowd", "crowd-lab"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime"
 	"testing"
 
 	"umbra/lab/scenario"
@@ -64,5 +65,18 @@ func TestSmallRoomIsKeptAheadOfTheCrowd(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// A smaller crowd would not do, because the reserves take a larger part of it.
+func TestACrowdOfPhonesMeetsItsLimits(t *testing.T) {
+	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
+		t.Skip("SKIPPED: it needs four cores, and neither -short nor -race")
+	}
+	t.Parallel()
+	r := play(t, load(t, "crowd-small"), Options{Workers: min(8, runtime.GOMAXPROCS(0))})
+	if len(r.Missed) > 0 || r.ViolationCount > 0 {
+		r.WriteSummary(t.Output())
+		t.Fail()
 	}
 }
