@@ -2,21 +2,29 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"umbra/lab/check"
 	"umbra/lab/knownbug"
+	"umbra/lab/netmodel"
+	"umbra/lab/scenario"
 )
 
-// firstMiss plays a few seeds, and returns the limits that were missed on the first that missed any.
-func (b buildings) firstMiss(t *testing.T) error {
+// missOnAnySeed plays a few seeds, and returns the limits that were missed on the first that missed any.
+func missOnAnySeed(t *testing.T, s *scenario.Scenario, options Options) error {
 	for seed := range uint64(20) {
-		s := b.scenario(t)
 		s.Seed = seed + 1
-		if r := play(t, s, Options{Workers: 1}); len(r.Missed) > 0 {
+		if r := play(t, s, options); len(r.Missed) > 0 {
 			return fmt.Errorf("seed %d: %v", s.Seed, r.Missed)
 		}
 	}
 	return nil
+}
+
+func (b buildings) firstMiss(t *testing.T) error {
+	return missOnAnySeed(t, b.scenario(t), Options{Workers: 1})
 }
 
 func TestStrangersBusyLinesCostNoFullPicture(t *testing.T) {
@@ -37,4 +45,64 @@ func TestPhonesAloneOnALineAllKeepAPicture(t *testing.T) {
 		expect: []string{"dark_share <= 0.001"},
 	}.firstMiss(t)
 	knownbug.Open(t, "Screens that fill one line with their own copies can lose seconds, though a small picture for each would fit.", seen)
+}
+
+func TestPhonesThatComeBeforeTheirLaptopLoseNothing(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	seen := buildings{
+		servers: 2, small: true, crowd: `kind = "browser", phones = 0.9, count = 12, per_line = 12, download_mbps = 5, arrive_s = [10, 25]`,
+		expect: []string{"lost <= 0", "join_s.max <= 5"},
+	}.firstMiss(t)
+	knownbug.Open(t, "If phones fill a narrow line before the first laptop there opens the page, screens can need 12 s or more to start, and some lose a few seconds.", seen)
+}
+
+func TestScreensShareOnceTheirNetworkAllowsIt(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s := buildings{servers: 2, small: true, crowd: `count = 24, per_line = 24, download_mbps = 200, lan = "apart", arrive_s = [5, 8]`}.scenario(t)
+	s.MeasureFrom, s.Duration = 150, 160
+	r := play(t, s, Options{Workers: 1, AlterLine: func(at time.Duration, _ *netmodel.Line, router *netmodel.Router) {
+		if at == 90*time.Second {
+			router.LAN = netmodel.OpenLAN
+		}
+	}})
+	var seen error
+	if copies := r.CopiesPerBuilding.Max; copies > 1.5 {
+		seen = fmt.Errorf("a minute later the line still carries %.1f copies", copies)
+	}
+	knownbug.Open(t, "Screens that have failed to reach each other may go on without sharing after the network or a firewall has allowed it.", seen)
+}
+
+// The line carries a small picture for about five of the twenty, so those that come last must wait.
+func TestScreensThatWaitOnAFullLineHearOfTheEnd(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	room := buildings{
+		servers: 2, small: true, crowd: `count = 20, per_line = 20, download_mbps = 2, lan = "apart", arrive_s = [5, 10]`,
+		faults: `{at_s = 40, do = "end", who = "origin"}`,
+	}
+	var seen error
+	for process := check.ProcID(22); process > 12 && seen == nil; process-- {
+		ended := timesOf(traceIn(t, room.scenario(t), process), "STATE ended")
+		if len(ended) == 0 || ended[0] > 55 {
+			seen = fmt.Errorf("the show ended at 40 s, and process %d said so at %.0f", process, ended)
+		}
+	}
+	knownbug.Open(t, "A screen that waits because other screens have filled its line can go on saying so for half a minute or more after the show has ended.", seen)
+}
+
+func TestSettledBuildingsLeaveAnOriginWithoutEntryPeersAlone(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	const count, from, until = 5, 20, 40
+	s := buildings{crowd: fmt.Sprintf(`count = %d, per_line = 10, arrive_s = [0, 5]`, 10*count)}.scenario(t)
+	s.Duration = until
+	var trace strings.Builder
+	play(t, s, Options{Workers: 1, Trace: &Trace{From: from * time.Second, To: until * time.Second, Out: &trace}})
+	var seen error
+	if rate := float64(strings.Count(trace.String(), "Indoors {Visit")) / count / (until - from); rate > 0.5 {
+		seen = fmt.Errorf("each building asks %.1f times a second", rate)
+	}
+	knownbug.Open(t, "If the link names no entry peers, each building sends the origin two to four messages a second.", seen)
 }

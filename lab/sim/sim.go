@@ -36,6 +36,8 @@ type Options struct {
 	DatagramTime time.Duration
 	// OnlyUDPIn names a crowd whose firewalls let in no TCP.
 	OnlyUDPIn string
+	// AlterLine, if not nil, may change the line and the router of each host but the origin's, in each second. The checker is not told.
+	AlterLine func(at time.Duration, line *netmodel.Line, router *netmodel.Router)
 	Trace     *Trace
 	// Console, if not nil, is given each reading of the console of the origin that acts.
 	Console func(tree.OriginStatus)
@@ -106,6 +108,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 			if s.Progress != nil {
 				s.Progress(second)
 			}
+			s.alterLines(second)
 			if second += time.Second; second%memoLife == 0 {
 				s.memo.clear()
 				s.smallMemo.clear()
@@ -114,6 +117,17 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	}
 	r := s.finish()
 	return r, r.Expect(sc.Expect)
+}
+
+func (s *simulation) alterLines(at time.Duration) {
+	if s.AlterLine == nil {
+		return
+	}
+	s.eachHost(func(h *host) {
+		if h.id != check.OriginHost {
+			s.AlterLine(at, h.line, &h.router)
+		}
+	})
 }
 
 // Work counts what a run had to do.

@@ -47,6 +47,11 @@ func traceOf(t *testing.T, text string, process check.ProcID) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return traceIn(t, s, process)
+}
+
+func traceIn(t *testing.T, s *scenario.Scenario, process check.ProcID) []string {
+	t.Helper()
 	var out strings.Builder
 	r := play(t, s, Options{Workers: 1, Trace: &Trace{Process: process, To: time.Hour, Out: &out}})
 	if r.ViolationCount > 0 {

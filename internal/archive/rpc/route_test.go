@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
+	"umbra/lab/knownbug"
 )
 
 func TestTheOtherAddressIsDialledOnlyForWantOfARoute(t *testing.T) {
@@ -45,5 +46,35 @@ func TestTheOtherAddressIsDialledOnlyForWantOfARoute(t *testing.T) {
 		if !errors.Is(err, ErrUnreachable) {
 			t.Errorf("%s, the other address gave %v", name, err)
 		}
+	}
+}
+
+// deadIPv4 has a route in both families, but only IPv6 leads anywhere: to one server.
+type deadIPv4 struct {
+	Socket
+	server netip.AddrPort
+}
+
+func (s deadIPv4) Dial(ctx context.Context, self Identity, to Contact) (Conn, error) {
+	if to.Addr.Addr().Is4() {
+		return nil, context.DeadlineExceeded
+	}
+	to.Addr = s.server
+	return s.Socket.Dial(ctx, self, to)
+}
+
+func TestTheOtherAddressIsDialledIfARouteCarriesNothing(t *testing.T) {
+	mux := NewMux()
+	Commit.Handle(mux, func(context.Context, Contact, store.ID) (None, error) { return None{}, nil })
+	_, server := endpoint(t, identity.Key{1}, mux)
+	client, _ := endpoint(t, identity.Key{1}, nil)
+	inIPv6 := Contact{Key: server.Key, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), server.Addr.Port())}
+	client.Socket = deadIPv4{client.Socket, server.Addr}
+	client.OtherAddr = func(Contact) netip.AddrPort { return inIPv6.Addr }
+	_, seen := Commit.Call(t.Context(), client, server, store.ID{})
+	knownbug.Open(t, "A computer whose IPv4 has a route but carries nothing does not try keepers at their IPv6 addresses.", seen)
+	_, err := Commit.Call(t.Context(), client, inIPv6, store.ID{})
+	if err != nil {
+		t.Errorf("the IPv6 address does not work either: %v", err)
 	}
 }
