@@ -40,27 +40,37 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			r := play(t, s, Options{Workers: 1})
-			var wrong error
-			for _, figure := range []struct {
-				name    string
-				planned int
-				share   float64
-			}{{"the full", plan.Full, 1 - r.LostShare}, {"the small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
-				played := figure.share * float64(crowd.Viewers)
-				t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
-				// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
-				if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.04*float64(crowd.Viewers)) {
-					wrong = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
-				}
-			}
+			wrong := compareWithPlan(t, s, crowd.Viewers, plan)
 			if crowd.Phones == 1 {
-				knownbug.Open(t, "If a crowd brings almost no upload of its own, fewer get a picture than umbra plan says.", wrong)
+				for tries := 1; wrong == nil && tries < 20; tries++ { // about half of all seeds agree with the plan
+					s.Seed++
+					wrong = compareWithPlan(t, s, crowd.Viewers, plan)
+				}
+				knownbug.Open(t, "If a crowd brings almost no upload of its own, fewer may get a picture than umbra plan says.", wrong)
 			} else if wrong != nil {
 				t.Error(wrong)
 			}
 		})
 	}
+}
+
+// compareWithPlan plays a scenario, and says which of the plan's counts is off.
+func compareWithPlan(t *testing.T, s *scenario.Scenario, viewers int, plan capacity.Plan) error {
+	r := play(t, s, Options{Workers: 1})
+	var wrong error
+	for _, figure := range []struct {
+		name    string
+		planned int
+		share   float64
+	}{{"the full", plan.Full, 1 - r.LostShare}, {"the small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
+		played := figure.share * float64(viewers)
+		t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
+		// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
+		if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.04*float64(viewers)) {
+			wrong = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
+		}
+	}
+	return wrong
 }
 
 // crowdsOf returns a scenario's crowds for a plan's. It has each kind of viewer in its exact number, so that only their uploads are drawn.
