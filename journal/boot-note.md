@@ -27,6 +27,7 @@ The first, second and fourth rows were run, and the others are reasoned. The thi
 **What stays.** Take a power cut that a keeper has watched from outside. Then take a snapshot from the same instant, after which that keeper was cut off while the origin went on with others, which are now off.
 The disk is the same, the computer has just started, and the keeper says the same. Only an origin that never recovers from a power cut without its operator is right in both, and it would refuse the stations in mid-eclipse.
 A snapshot with the machine's memory looks like a pause, so it would have to stop after each pause as well. The case stays a known issue, with its test.
+Two more cases stay open, each with an expected failure. A snapshot from before the upgrade looks like the upgrade itself. And an origin that moves away, and back to a computer that stayed on, finds a note that still calls its folder whole.
 
 **Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed and,
 expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.
