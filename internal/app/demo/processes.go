@@ -34,7 +34,9 @@ func (ps *processes) start(ctx context.Context, name, role string, args ...strin
 	data := filepath.Join(ps.folder, name)
 	host := launch.Host{Program: ps.program, Home: ps.folder, ID: data}
 	cmd := host.Node(context.Background(), data, role, append(args, "--tethered", "--log-level", "error")...)
-	cmd.Env, cmd.Stderr = append(cmd.Env, "GOMAXPROCS=2"), ps.log
+	// Their temporary files go with the demo's folder. Windows reads TMP.
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=2", "TMPDIR="+ps.folder, "TMP="+ps.folder)
+	cmd.Stderr = ps.log
 	p = new(process)
 	if p.stdin, err = cmd.StdinPipe(); err == nil {
 		p.Process, p.Ready, err = launch.StartNode(ctx, cmd)
