@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"bytes"
+	"image"
 	"image/color"
 	"image/png"
 	"os"
@@ -67,12 +68,17 @@ func (s *screen) shown() (at time.Time, lag time.Duration) {
 // clockAge reads a PNG of the clock stream, and returns how old it is at the given time.
 func clockAge(t *testing.T, picture []byte, at time.Time) time.Duration {
 	t.Helper()
-	image, err := png.Decode(bytes.NewReader(picture))
+	frame, err := png.Decode(bytes.NewReader(picture))
 	must(t, err)
+	return frameAge(frame, at)
+}
+
+// frameAge returns how old a frame of the clock stream is at the given time.
+func frameAge(frame image.Image, at time.Time) time.Duration {
 	var made int64
-	size := image.Bounds().Size()
+	size := frame.Bounds().Size()
 	for bit := range clockstream.Bits {
-		if color.GrayModel.Convert(image.At((2*bit+1)*size.X/(2*clockstream.Bits), size.Y/2)).(color.Gray).Y > 128 {
+		if color.GrayModel.Convert(frame.At((2*bit+1)*size.X/(2*clockstream.Bits), size.Y/2)).(color.Gray).Y > 128 {
 			made |= 1 << bit
 		}
 	}

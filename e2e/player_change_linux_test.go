@@ -16,11 +16,12 @@ import (
 )
 
 // soundToStdout are the options with which each player writes its samples to standard output. mpv writes each frame's loudness instead.
-// They also keep the pictures small.
+// They also keep the pictures tiny: the test must read 140 a second, and the race detector makes each pixel slow.
+// Without setsar, mpv would stretch them back to their shape.
 var soundToStdout = map[string]string{
-	"ffmpeg": "-ac 1 -ar 8000 -flush_packets 1 -f s16le - -s 192x16",
-	"mpv":    "--af=lavfi=[astats=metadata=1:reset=1,ametadata=print:key=lavfi.astats.Overall.RMS_level:file=-:direct=1]",
-	"vlc":    "--aout afile --audiofile-file - --no-audiofile-wav --audiofile-channels 1 --scene-width 192 --scene-height 16",
+	"ffmpeg": "-ac 1 -ar 8000 -flush_packets 1 -f s16le - -s 96x2",
+	"mpv":    "--af=lavfi=[astats=metadata=1:reset=1,ametadata=print:key=lavfi.astats.Overall.RMS_level:file=-:direct=1] --vf=scale=96:2,setsar=1",
+	"vlc":    "--aout afile --audiofile-file - --no-audiofile-wav --audiofile-channels 1 --scene-width 96 --scene-height 2",
 }
 
 // heard returns a figure that rises only while the player sounds something.
@@ -32,18 +33,30 @@ func (s *screen) heard() int {
 	return len(out) - strings.Count(out, "\x00")
 }
 
+// saved lists the player's pictures. A listing that is made while the player writes can have a picture and lack the one before.
+// So the first listing only says where the second one ends.
+func (s *screen) saved() []string {
+	pattern := filepath.Join(s.dir, "*.png")
+	first, _ := filepath.Glob(pattern)
+	second, _ := filepath.Glob(pattern)
+	return slices.DeleteFunc(second, func(name string) bool { return len(first) == 0 || name > first[len(first)-1] })
+}
+
 // takeFrames returns and deletes the whole pictures that the player has saved.
 func (s *screen) takeFrames() (frames []drawn) {
-	files, _ := filepath.Glob(filepath.Join(s.dir, "*.png"))
-	for _, name := range files {
+	began, files := time.Now(), s.saved()
+	for i, name := range files {
+		if time.Since(began) > patience {
+			s.t.Fatalf("in %v, the test could read only %d of the %d pictures of %s", patience, i, len(files), s.name)
+		}
 		info, err := os.Stat(name)
 		must(s.t, err)
 		picture, err := os.ReadFile(name)
 		must(s.t, err)
-		_, err = png.Decode(bytes.NewReader(picture))
+		frame, err := png.Decode(bytes.NewReader(picture))
 		if err == nil {
 			at := info.ModTime()
-			frames = append(frames, drawn{At: at.UnixMilli(), Made: at.Add(-clockAge(s.t, picture, at)).UnixMilli(), Position: float64(at.UnixMilli())})
+			frames = append(frames, drawn{At: at.UnixMilli(), Made: at.Add(-frameAge(frame, at)).UnixMilli(), Position: float64(at.UnixMilli())})
 			os.Remove(name)
 		}
 	}
