@@ -52,6 +52,9 @@ type drawn struct {
 	Position float64
 	Decoders int // how many the page has started
 	Failures int // of those
+	// ChangingSpeed is set while WebKit holds its playhead still to change speed. It may draw a frame
+	// beyond the playhead meanwhile, and then goes on from the playhead.
+	ChangingSpeed bool
 }
 
 // frameLog stands before a page, and gathers what testdata/frames.js reports from it.
@@ -149,6 +152,9 @@ func checkChange(t *testing.T, name string, frames []drawn, method string) {
 		// A page that is starved of processor time starts a new decoder, at a keyframe that may be older.
 		if f.Made < last.Made && f.Decoders == last.Decoders || f.Failures > 0 {
 			t.Fatalf("%s: the picture went back, or the decoder failed: %+v came after %+v", name, f, last)
+		}
+		if f.ChangingSpeed && f.Width == last.Width {
+			continue
 		}
 		if f.Made != last.Made || method == "thinned" && f.Position != last.Position {
 			still, leap, last = max(still, f.At-last.At), max(leap, f.Made-last.Made), f

@@ -25,6 +25,7 @@ func TestAHangingFFmpegDiesWithTheOrigin(t *testing.T) {
 	cmd.Env = append(cmd.Env, "PATH="+programs)
 	origin := startNode(t, cmd)
 	publish(t, origin.RTMPURL)
+	must(t, held.SetReadDeadline(time.Now().Add(patience)))
 	eventually(t, "ffmpeg to start", func() bool {
 		n, _ := held.Read(make([]byte, 1))
 		return n > 0

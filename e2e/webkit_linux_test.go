@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/net/websocket"
 
@@ -79,6 +80,7 @@ func openWebKit(t *testing.T, address string) (tap func()) {
 	said, err := screen.StdoutPipe()
 	must(t, err)
 	start(screen)
+	must(t, said.(*os.File).SetReadDeadline(time.Now().Add(patience)))
 	display, err := bufio.NewReader(said).ReadString('\n')
 	must(t, err)
 	env := []string{"DISPLAY=:" + strings.TrimSpace(display), "HOME=" + home, "PATH=" + os.Getenv("PATH"), "NO_AT_BRIDGE=1", "DBUS_SESSION_BUS_ADDRESS=disabled:",

@@ -6,6 +6,7 @@ const screen = /** @type {CanvasRenderingContext2D} */ (Object.assign(document.c
 /** @type {object[]} */
 const frames = [];
 let decoders = 0, failures = 0;
+let speed = { rate: 1, since: NaN };
 video.addEventListener("error", () => failures++);
 video.addEventListener("loadstart", () => decoders++);
 
@@ -21,9 +22,11 @@ function made() {
 
 // WebKit with no graphics card never calls requestVideoFrameCallback.
 setInterval(() => {
-  const { currentTime, played, readyState } = video;
+  const { currentTime, played, readyState, playbackRate } = video;
   if (readyState < video.HAVE_CURRENT_DATA || !played.length) return;
-  frames.push({ at: Date.now(), made: made(), position: currentTime, width: video.videoWidth, decoders, failures });
+  if (playbackRate !== speed.rate) speed = { rate: playbackRate, since: currentTime };
+  const changingSpeed = navigator.vendor.startsWith("Apple") && currentTime === speed.since;
+  frames.push({ at: Date.now(), made: made(), position: currentTime, width: video.videoWidth, decoders, failures, changingSpeed });
 }, LOOK_EVERY_MS);
 
 for (;;) {
