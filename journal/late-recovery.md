@@ -34,3 +34,28 @@ slots and a relay with one slot has come to carry most of the crowd.
 
 The same runs showed a wrong `behind`. An answer that waited 2 s at a paused origin replaced a good clock with one that was 2 s ahead.
 A viewer now keeps the earlier figure if the new answer allows it.
+
+## A small origin whose relays restart, after the ledger
+
+In `random-3756` a 6 Mbps origin loses its strongest relays, and they come back together. The schedule failed its test again once the small picture and buildings had changed the traffic.
+Two traces showed two causes. Two joiners took the places of late leaves at the origin, and lacked the old slices that those needed. And a strong joiner took a slot under a late relay, where it got no first chunk for 11 s.
+
+Each row is that schedule on 96 seeds of the network. A late joiner counts in whole seconds, so the counts are a little high.
+
+| Version | Mean recovery | Runs over 15 s | Chunks lost after admission |
+| --- | --- | --- | --- |
+| 2801a211 | 8.2 s | 1 | 19,696 |
+| With the ledger (6bcf5b6d) | 9.6 s | 7 | 20,156 |
+| With the small picture's code and buildings | 9.6 s | 11 | 21,532 |
+| Only one joiner at a time takes a late leaf's place | 9.4 s | 10 | 21,206 |
+| Such a joiner starts at the leaf's oldest missing slice | 9.8 s | 11 | 21,159 |
+| Viewers skip after 4.5 s, not 5.5 s | 9.9 s | 10 | 22,291 |
+| Late relays promote too | 9.7 s | 7 | 21,490 |
+| A branch is calm for 3 s, not 6 s | 8.9 s | 5 | 20,717 |
+| **A relay offers joiners nothing from 3 s behind, not 4.8 s** | 9.9 s | 9 | 21,126 |
+
+**None of these gains is beyond chance, and the ledger's regression is not cured.** The last row was kept because it removes one traced cause, adds no rule, and lets the test's own seed pass. The shorter calm doubled the loss in `sagging-relays`.
+Letting no joiner take a late leaf's place was worse on 32 seeds, with 11.7 s, since the tree needs the room.
+
+In `random-6063` a joiner waited for 6 s beside free slots, because the origin held their permits as its reserve. Counting the summaries' room towards that reserve cut the worst of 32 runs from 14 s to 4 s.
+It was left out: beside squatters more was then lost than the test allows, and two of its three forms each cost a viewer chunks in one of the `--lines` schedules.
