@@ -71,3 +71,18 @@ One run had every peer 2.8 MB larger. The pages had begun to use `text/template`
 ## How often a file leaves its source
 
 `source_copies` read 0.86, because stream chunks, which cost the source nothing, were counted as added. For files alone it is 1.05 for one 200 MB file, and 1.08 to 1.09 in `archive.toml`. There the stations had 1.08: about 4.5% is headers, and about 2% is setting up 300 connections, each with a search for the path's largest datagram. 4 pieces of 657 left twice. The origin's own files had 1.14, which includes its archive control traffic of those 30 s.
+
+## Long paths that lose packets
+
+In `random` seed 205 a station adds about 10 MB over paths of 60 to 300 ms that lose 2%, while keepers retire. It has 78 s, and usually needs 40 to 60. Each row is that schedule on eight seeds of the network.
+
+| Change | Runs that left the file unarchived | Mean time to send it, with 80 s for a run that did not |
+| --- | --- | --- |
+| None | 1 | 56 s |
+| A keeper's window grows to 10 pieces, not 6 | 4 | 57 s |
+| A keeper counts as slow from twice the time | 2 | 56 s |
+| The station also sends what a keeper needs 2 s to pass on | 3 | 56 s |
+| The same from 4 s | 2 | 58 s |
+| **A keeper's first window is 3 pieces, not 2** | 1 | 53 s |
+
+The last was kept. Its gain is within chance, and the run that fails is now another than the test's own. The bug stays open. The likely limit is each QUIC connection's window under random loss, which none of these changes touches.

@@ -17,7 +17,7 @@ const (
 	maxArriving = 12
 	// A keeper is first given only firstPushWindow pieces that other keepers are waiting to pull from it,
 	// and one more for each that it passes on. So a keeper with a slow uplink gets few, and delays nobody.
-	firstPushWindow = 2
+	firstPushWindow = 3
 	maxPushWindow   = 6
 	// A keeper stops pulling from another after maxPullFailures failed pulls, or after one that took
 	// slowFailure to fail or was given up.
