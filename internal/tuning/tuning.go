@@ -163,6 +163,8 @@ const (
 	FarBehind = 3 * time.Second
 	// Such a viewer keeps KeptForLate of its free slots from joiners.
 	KeptForLate = 2
+	// From TooLateForJoiners it offers them none, because their first chunk would take seconds to come.
+	TooLateForJoiners = 4 * time.Second
 	// After SkipAfter it also takes a parent that lacks some of what it lacks, and so loses chunks. Until then, others may have them.
 	SkipAfter = 5500 * time.Millisecond
 	// A viewer judges its own downlink over DownlinkInterval, which is longer than a keyframe's burst. After finding it full, it

@@ -139,8 +139,8 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 		}
 	}
 	if st.totals = t; st.source.Behind(now) {
-		// Its slots suit those who are as late. It offers joiners some too, because the whole tree may be this late. One that is far behind would hold them up.
-		if self.Free -= min(self.Free, tuning.KeptForLate); st.source.Lateness(now) > tuning.FarBehind {
+		// Its slots suit those who are as late. It offers joiners some too, because the whole tree may be this late.
+		if self.Free -= min(self.Free, tuning.KeptForLate); st.source.Lateness(now) > tuning.TooLateForJoiners {
 			self.Free = 0
 		}
 	}
