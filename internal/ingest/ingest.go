@@ -24,6 +24,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/sent"
 	"umbra/internal/stream/slicer"
 )
 
@@ -59,6 +60,8 @@ type Start struct {
 	Early bool
 	// Lead is how long before Made the sound begins.
 	Lead time.Duration
+	// Sent names the sender's second that the chunk is, or is the start of. It is zero for any other encoder.
+	Sent sent.ID
 }
 
 // Config is what an Ingest needs. All of it is required.

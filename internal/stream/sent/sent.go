@@ -1,0 +1,56 @@
+// Package sent names the seconds that `umbra send` records, and what can become of them.
+//
+// The sender alone cuts its stream into seconds. Every chunk that an origin makes from that stream is one
+// such second, or the start of one, and carries its ID. So chunks with one ID are twins, and the longest has all the others' pictures.
+package sent
+
+import "time"
+
+// ID names one second at both origins, for good. The zero ID is that of a chunk from no sender.
+type ID struct {
+	// Tape is drawn at random at each start of a sender, and is never zero.
+	Tape uint64
+	// Number counts the tape's seconds from 1.
+	Number uint32
+}
+
+// IsZero reports whether the ID names no second.
+func (id ID) IsZero() bool { return id.Tape == 0 }
+
+// Second describes one that is whole.
+type Second struct {
+	ID
+	// Telescope is the name of the input whose key the sender has shown. That of the stream key is empty.
+	Telescope string
+	// Made is the date of its first picture, on the clock of the computer that holds this value.
+	Made time.Time
+	// Span is the time from its first picture to its last, and Lead is how long before Made its sound begins.
+	Span, Lead time.Duration
+	// Pictures is its media.Pictures.Count. A chunk with its ID and fewer pictures is only its start.
+	Pictures uint8
+}
+
+// Fate is what an origin says of a second. The sender keeps the second, and asks again, until the answer is Archived or Unwanted.
+type Fate uint8
+
+// The numbers are part of the sender's protocol.
+const (
+	// Unknown says that this origin cannot tell now, as when it stands by or is still recovering its catalogue.
+	Unknown Fate = iota
+	// Wanted asks for the second's bytes.
+	Wanted
+	// Held says that this origin has all of it, and the keepers have yet to acknowledge it.
+	Held
+	// Archived says that the catalogue has a chunk with its ID and at least its pictures.
+	Archived
+	// Unwanted says that it was made off air, or while the operator had chosen another telescope.
+	Unwanted
+)
+
+// Archive is an origin's way into the archive for seconds that viewers did not get. It is safe for concurrent use.
+type Archive interface {
+	// Fates returns the fate of each second. They are of one telescope, oldest first.
+	Fates([]Second) []Fate
+	// AddLate takes the chunk of a second that was Wanted, with the sender's timestamps. Adding one twice does no harm.
+	AddLate(s Second, chunk []byte) error
+}
