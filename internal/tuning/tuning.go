@@ -117,8 +117,8 @@ const (
 
 // Slots.
 const (
-	// MaxSlots is about what one core can feed.
-	MaxSlots = 2000
+	// MaxSlots is about what 10 Gbps feeds of the small picture.
+	MaxSlots = 20_000
 	// OriginReserve is the share of the origin's upload that is kept for answers and is not counted for slots.
 	OriginReserve = 0.06
 	// WireCost is the stream's rate on the wire, as a multiple of its own.

@@ -52,7 +52,7 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall)
 		litOthers := min(c.ableTo(r.small, others), usable*all.onlySmall-litStrict)
 		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
-		forStrict := litStrict * (1 + tuning.Default.StrictSpare)
+		forStrict := min(litStrict*(1+tuning.Default.StrictSpare), open.onlySmall) // their spare slots can be nowhere else
 		open.full = r.fullBeside(forStrict, open)
 		all.full = r.fullBeside(forStrict+litOthers*(1+tuning.Default.SmallSpare), all)
 	}
@@ -66,6 +66,8 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 
 // fullBeside returns how many can have the full picture, of viewers who would otherwise need so many small slots.
 func (r rates) fullBeside(smallSlots float64, s supply) float64 {
-	perFull := r.smallPerFull()
-	return max(0, min(s.full, (s.full*perFull+s.leftOver-smallSlots)/(perFull-1)))
+	return max(0, min(s.full, (r.smallIn(s)-min(smallSlots, s.onlySmall))/(r.smallPerFull()-1)))
 }
+
+// smallIn returns all of a supply, in slots of the small picture.
+func (r rates) smallIn(s supply) float64 { return s.full*r.smallPerFull() + s.leftOver }

@@ -56,7 +56,8 @@ func (c Crowd) meanSupply(r rates, limits *local.Limits) (mean supply) {
 // supplies returns the slots of the hosts that anyone can reach, and those of all hosts.
 func (c Crowd) supplies(r rates) (open, all supply) {
 	server := r.supplyOf(c.ServerUpload, &local.ViewerLimits)
-	server.full, server.onlySmall = max(0, server.full-1), max(0, server.onlySmall-1) // it takes a slot, and is no viewer
+	server.full = max(0, server.full-1) // it takes a slot, and is no viewer
+	server.onlySmall = max(0, min(server.onlySmall-1, r.smallIn(server)))
 	open = r.supplyOf(c.OriginUpload, &local.OriginLimits)
 	open.add(float64(c.Servers), server)
 	all = open

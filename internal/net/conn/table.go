@@ -19,7 +19,7 @@ import (
 )
 
 // maxConns bounds a node's connections. The low bits of a connection's name are its index.
-const maxConns = 4096
+const maxConns = 1 << 15
 
 // Network is how a Table sends. Its methods must not block or call back into the node.
 type Network interface {
@@ -101,6 +101,7 @@ type Table struct {
 
 	connector              Connector // nil in a program
 	conns                  []*Conn
+	index                  *index // nil until the table has been large
 	out                    wire.Packet
 	refusing               bool
 	dials, knocks, signals unit.Bucket
@@ -125,26 +126,8 @@ func (t *Table) Named(local wire.ConnID) *Conn {
 	return nil
 }
 
-func (t *Table) find(match func(*Conn) bool) *Conn {
-	for c := range t.All() {
-		if match(c) {
-			return c
-		}
-	}
-	return nil
-}
-
 // Pair makes t, which is new, the twin of other. They are behind one NAT.
 func (t *Table) Pair(other *Table) { t.Twin, other.Twin, t.NAT = other, t, other.NAT }
-
-// findInBoth is find, in the twin too.
-func (t *Table) findInBoth(match func(*Conn) bool) *Conn {
-	c := t.find(match)
-	if c == nil && t.Twin != nil {
-		return t.Twin.find(match)
-	}
-	return c
-}
 
 // add returns a new connection, or nil if the table is full of connections that are in use.
 func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
@@ -164,15 +147,18 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 	c := &Conn{local: wire.ConnID(name), Peer: peer, state: s, outgoing: s == dialling, dialledAt: now}
 	c.HeardAt = now
 	t.conns[i] = c
+	t.enter(c)
 	if t.connector != nil && t.Twin != nil {
 		t.Uplink.Charge(now, handshakeBytes)
 	}
 	return c
 }
 
-// idlest returns the unused connection that has been silent longest, or nil.
+// idlest returns the connection that has been silent longest among some that are unused, or nil if all are in use.
 func (t *Table) idlest() (idlest *Conn) {
-	for c := range t.All() {
+	start := t.Rand.IntN(len(t.conns))
+	for i := 0; i < len(t.conns) && (i < manyConns || idlest == nil); i++ {
+		c := t.conns[(start+i)%len(t.conns)]
 		if (c.Role == nil || !c.Role.InUse()) && (idlest == nil || c.HeardAt < idlest.HeardAt) {
 			idlest = c
 		}
@@ -243,7 +229,7 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 }
 
 func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
-	c := t.find(func(c *Conn) bool { return !c.outgoing && c.remote == p.Remote && c.Peer.Addr == p.Addr })
+	c := t.findAt(p.Addr.Addr(), func(c *Conn) bool { return !c.outgoing && c.remote == p.Remote && c.Peer.Addr == p.Addr })
 	if c == nil {
 		if t.refusing || p.Peer == t.NAT.Self().ID || !wire.IsIndoors(p.Addr) && !t.mayAnswer(now, &t.dials, strangerAnswerBytes) {
 			return
@@ -375,6 +361,7 @@ func (t *Table) Drop(now unit.Instant, c *Conn) {
 		return
 	}
 	t.conns[c.local%maxConns] = nil
+	t.index.remove(c)
 	t.Network.Forget(c.local)
 	t.contacted(now, c.Peer.Addr, !c.uninvited)
 	t.Closed(now, c)

@@ -92,7 +92,7 @@ func (t *Table) Described(c *Conn, said wire.Contact) {
 
 // uninvited reports whether a datagram from a host has come though this process had not sent there. own is its connection, or nil.
 func (t *Table) uninvited(now unit.Instant, host netip.Addr, own *Conn) bool {
-	return t.NAT.Uninvited(now, host) && t.findInBoth(func(c *Conn) bool { return c != own && !c.uninvited && c.Peer.Addr.Addr() == host }) == nil
+	return t.NAT.Uninvited(now, host) && !t.eitherHas(host, func(c *Conn) bool { return c != own && !c.uninvited })
 }
 
 // AskedAtLink takes a question that has come to the address by which the link names this node.
@@ -120,7 +120,7 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	target := cmp.Or(m.Addr, from.Peer.Addr)
 	var stranger *Conn
 	least, seen := math.MaxInt, 0
-	for c := range t.All() {
+	for c := range t.Some {
 		cost := testerCost(&c.Peer.Contact)
 		if c.state != open || c.Indoors() || c.Peer.ID == from.Peer.ID || c.Peer.ID == t.OriginID || !nat.CanPunch(&c.Peer.Contact, target.Addr()) || cost > least {
 			continue
@@ -147,12 +147,14 @@ func (t *Table) Introduces(from netip.AddrPort, m wire.Message) bool { return t.
 
 // client returns the connection of the hidden peer that an Introduce is for, or that a Signal comes from, or nil.
 func (t *Table) client(from netip.AddrPort, m wire.Message) *Conn {
-	introduce, _ := m.(*wire.Introduce)
-	signal, _ := m.(*wire.Signal)
-	return t.find(func(c *Conn) bool {
-		named := introduce != nil && c.Peer.ID == introduce.Target || signal != nil && signal.To.IsValid() && c.Peer.Addr == from
-		return named && c.state == open && !c.outgoing && !c.Indoors()
-	})
+	dialledHere := func(c *Conn) bool { return c.state == open && !c.outgoing && !c.Indoors() }
+	switch m := m.(type) {
+	case *wire.Introduce:
+		return t.FindFrom(m.Target, dialledHere)
+	case *wire.Signal:
+		return t.findAt(from.Addr(), func(c *Conn) bool { return m.To.IsValid() && c.Peer.Addr == from && dialledHere(c) })
+	}
+	return nil
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {
@@ -183,7 +185,7 @@ func (t *Table) onPunch(now unit.Instant, from netip.AddrPort, m *wire.Punch) {
 	c := t.Named(wire.ConnID(m.Nonce))
 	switch {
 	case c == nil:
-		connected := t.findInBoth(func(c *Conn) bool { return c.Peer.Addr.Addr() == from.Addr() }) != nil
+		connected := t.eitherHas(from.Addr(), func(*Conn) bool { return true })
 		t.NAT.TestArrived(now, from.Addr(), m.Nonce, connected)
 	case c.state == dialling && c.Peer.Addr.Addr() == from.Addr() && !c.punched:
 		// The peer's NAT is open to this node now, at the port that the Punch came from.

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// MostBrowsers is how many handshakes with browsers a program starts in a second, however large it is. That takes 1.2 cores.
-	MostBrowsers = 1000
+	// MostBrowsers is how many handshakes with browsers a program starts in a second, however large it is.
+	MostBrowsers = 2000
 	// browsersPerCore keeps those handshakes to a quarter of the processor.
-	browsersPerCore = 200
+	browsersPerCore = 250
 	// browserBytes is what a program sends in one of them, with the IP and UDP headers and a data channel.
 	browserBytes = 1640
 	// browserBurst is the time whose handshakes may all come at once.
@@ -19,6 +19,9 @@ const (
 	// maxRefused bounds the callers that are counted as unanswered.
 	maxRefused = 1 << 16
 )
+
+// BrowsersOn returns how many handshakes with browsers a computer with so many cores makes in a second.
+func BrowsersOn(cores int) int { return min(cores*browsersPerCore, MostBrowsers) }
 
 // Browsers limits the handshakes that a program starts with browsers. It reads no clock, so the simulator uses it too.
 type Browsers struct {
@@ -30,7 +33,7 @@ type Browsers struct {
 
 // Admits counts one handshake, if it fits both the upload that handshakes may use and a computer with so many cores.
 func (b *Browsers) Admits(now unit.Instant, from netip.AddrPort, upload unit.Rate, cores int) bool {
-	most := unit.RateOf(min(cores*browsersPerCore, MostBrowsers)*browserBytes, time.Second)
+	most := unit.RateOf(BrowsersOn(cores)*browserBytes, time.Second)
 	if upload > 0 && b.sent.Take(now, min(upload, most), browserBytes, browserBurst) {
 		return true
 	}

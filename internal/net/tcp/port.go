@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// maxConns is about the most children that a relay takes, and maxHostConns lets a whole school in.
-	maxConns     = 2048
+	// maxConns is enough if the networks of two in five of a full relay's children block UDP.
+	maxConns = 8192
+	// maxHostConns lets a whole school in.
 	maxHostConns = 256
 	// acceptPause is the wait after a failure to accept, which is usually a shortage of file descriptors.
 	acceptPause = 100 * time.Millisecond

@@ -6,6 +6,7 @@ package transport
 import (
 	"bytes"
 	"crypto/ed25519"
+	"runtime"
 	"time"
 
 	"umbra/internal/net/datagram"
@@ -15,16 +16,19 @@ import (
 )
 
 const (
-	// maxSessions is far above what a node opens; the node's own bound comes first.
-	maxSessions = 8192
-	// maxUnproven is how many later handshakes an accepted one outlives, unless
-	// its dialler sends a sealed datagram. At the gate's rate that is 2 s.
-	maxUnproven = 1024
-	// Handshakes a second. The total keeps a flood to about a tenth of a core, and
-	// the share of one host leaves the rest to orphans from elsewhere.
-	totalHandshakes = 500
-	hostHandshakes  = 100
+	// maxSessions is as many as the nodes of both pictures can open, so their own bounds come first.
+	maxSessions = 1 << 16
+	// leastHandshakes a second are allowed on any computer. That keeps a flood to about a tenth of a core.
+	leastHandshakes = 500
+	// hostHandshakes is one host's share, which leaves the rest to orphans from elsewhere.
+	hostHandshakes = 100
 )
+
+// totalHandshakes a second give a lane to each browser that may connect.
+var totalHandshakes = max(leastHandshakes, gate.BrowsersOn(runtime.GOMAXPROCS(0)))
+
+// maxUnproven is how many later handshakes an accepted one outlives, unless its dialler sends a sealed datagram. At the gate's rate that is 2 s.
+var maxUnproven = 2 * totalHandshakes
 
 // Outbox takes datagrams: it returns room for one, to be filled at once.
 type Outbox interface {
@@ -73,7 +77,7 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 		out:        out,
 		handshaker: newHandshaker(key, broadcast),
 		dials:      gate.New(totalHandshakes, hostHandshakes),
-		accepts:    gate.New(totalHandshakes, hostHandshakes),
+		accepts:    gate.New(leastHandshakes, hostHandshakes),
 		sessions:   map[wire.ConnID]*session{},
 		encoded:    make([]byte, 0, wire.WideDatagram),
 	}

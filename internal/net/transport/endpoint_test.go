@@ -238,7 +238,7 @@ func TestFloodOfDialsIsBoundedAndSparesOthers(t *testing.T) {
 		dial.Remote = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 1)
 		b.answer(dial, wire.ConnID(10000+i))
 	}
-	if made := b.Counters.Handshakes - before; made <= maxUnproven || made > (seconds+1)*totalHandshakes || b.Sessions() > maxUnproven+1 {
+	if made := int(b.Counters.Handshakes - before); made <= maxUnproven || made > (seconds+1)*totalHandshakes || b.Sessions() > maxUnproven+1 {
 		t.Fatalf("%d handshakes left %d sessions", made, b.Sessions())
 	}
 	if b.take(a.emit(pulse(1, 2, 1))[0]) == nil {

@@ -46,8 +46,8 @@ func BenchmarkHandshakeNoise(b *testing.B) {
 			b.Fatal("no handshake")
 		}
 		wireBytes += len(dial.Data) + len(accept.Data) + 2*wire.IPOverhead
-		if name > maxUnproven {
-			dialler.Forget(name - maxUnproven)
+		if int(name) > maxUnproven {
+			dialler.Forget(name - wire.ConnID(maxUnproven))
 		}
 	}
 	reportHandshakes(b, wireBytes, held, goroutines)

@@ -8,16 +8,20 @@ import (
 	"time"
 
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/gate"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 const (
 	// maxLinks leaves room for joiners and standbys beside the most children that a relay takes.
-	maxLinks = 3072
+	maxLinks = tuning.MaxSlots + 4096
 	// maxHostLinks lets a school or a mobile carrier's NAT in, and keeps one host from taking every link.
 	maxHostLinks = 512
 	// maxHandshakes is how many later handshakes an unfinished one outlives. At the gate's highest rate that is 1.5 s.
-	maxHandshakes = 1536
+	maxHandshakes = gate.MostBrowsers * 3 / 2
+	// evictAmong is how many links are compared to find one to evict, because a look at all would take longer than a handshake.
+	evictAmong = maxHostLinks
 	// idleTimeout closes a link whose browser has stopped its ICE checks, which come every 6 s at most.
 	idleTimeout = 15 * time.Second
 	sweepEvery  = time.Second
@@ -109,7 +113,12 @@ func (t *table) all(yield func(*link) bool) {
 // evict drops the oldest of some links that is not carrying the stream, and reports whether there was one.
 func (t *table) evict(among func(func(*link) bool)) bool {
 	var oldest *link
+	looks := 0
 	for l := range among {
+		if looks >= evictAmong && oldest != nil {
+			break
+		}
+		looks++
 		if !l.streams() && (oldest == nil || l.began.Before(oldest.began)) {
 			oldest = l
 		}

@@ -9,32 +9,35 @@ import (
 // the way, first in the low bits. Zero is the peer itself.
 type Route uint64
 
-// A low seat takes narrowSeat bits. A higher one, which only a very fast relay has, takes wideSeat bits and sets the bit wideMark.
+// A seat is written in digits of digitBits, lowest first. Each but the last has the bit moreDigits. Only a very fast relay needs more than one.
 const (
-	narrowSeat = 6
-	wideSeat   = 12
-	wideMark   = 1 << (narrowSeat - 1)
+	digitBits  = 6
+	moreDigits = 1 << (digitBits - 1)
+	maxDigits  = 10
 )
 
-// MaxSeat is the highest seat; the lowest is 1.
-const MaxSeat = 1<<(wideSeat-1) - 1
+// MaxSeat is the highest seat, which takes three digits; the lowest is 1.
+const MaxSeat = moreDigits*moreDigits*moreDigits - 1
 
 // Through returns the route from the parent of the peer that r starts at, which
 // sits in seat. It fails if the route does not fit, which ten low seats do.
 func (r Route) Through(seat uint16) (Route, bool) {
-	code, width := Route(seat), narrowSeat
-	if seat >= wideMark {
-		code, width = code/wideMark<<narrowSeat|wideMark|code%wideMark, wideSeat
+	digit, fits := Route(seat%moreDigits), true
+	if seat >= moreDigits {
+		r, fits = r.Through(seat / moreDigits)
+		digit |= moreDigits
 	}
-	return r<<width | code, r>>(10*narrowSeat-width) == 0
+	return r<<digitBits | digit, fits && r>>((maxDigits-1)*digitBits) == 0
 }
 
 // Next returns the first seat on r, and the route from there.
 func (r Route) Next() (uint16, Route) {
-	if r&wideMark == 0 {
-		return uint16(r % wideMark), r >> narrowSeat
+	low, rest := uint16(r%moreDigits), r>>digitBits
+	if r&moreDigits == 0 {
+		return low, rest
 	}
-	return uint16(r%(1<<wideSeat)>>narrowSeat*wideMark + r%wideMark), r >> wideSeat
+	high, rest := rest.Next()
+	return high*moreDigits + low, rest
 }
 
 // Climber is a peer that would like a higher place.

@@ -10,9 +10,9 @@ func TestARouteLeadsBackDown(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seats := rapid.SliceOfN(rapid.Uint16Range(1, MaxSeat), 0, 11).Draw(t, "seats, from the bottom")
 		var route Route
-		low := 0 // a high seat takes the room of two low ones
+		low := 0 // a high seat takes the room of two or three low ones
 		for i, seat := range seats {
-			if low++; seat >= wideMark {
+			for rest := seat; rest > 0; rest /= moreDigits {
 				low++
 			}
 			var ok bool
