@@ -53,6 +53,7 @@ type Socket struct {
 	traffic   atomic.Int64 // all but what QUIC sends
 	nat64     nat64.Translator
 	strangers *strangers
+	diverted  [quicBit]func(Datagram) // by the first byte
 
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
@@ -125,7 +126,7 @@ func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	for len(data) > 0 {
 		end := min(segment, len(data))
 		if data[0]&quicBit == 0 {
-			s.received = append(s.received, Datagram{Path: Path{Remote: from, Local: about.local}, Data: data[:end:end], Arrived: about.arrived})
+			s.take(Datagram{Path: Path{Remote: from, Local: about.local}, Data: data[:end:end], Arrived: about.arrived})
 		} else {
 			for end < len(data) && data[end]&quicBit != 0 {
 				end = min(end+segment, len(data))
