@@ -51,11 +51,13 @@ type Conn struct {
 	socket  net.Conn
 	records *packetio.Buffer
 	receive func([]byte)
+	running context.Context
 	stop    context.CancelFunc
 	secure  *dtls.Conn
 	open    atomic.Bool
 
 	in     atomic.Pointer[srtp.Context]
+	opened rtp.Header // reused
 	out    *srtp.Context
 	header rtp.Header
 	stream *sctp.Stream
@@ -78,17 +80,32 @@ func Dial(ctx context.Context, from netip.Addr, to netip.AddrPort, mode Mode, re
 
 // Over is Dial for a socket that is connected already, which it takes over.
 func Over(ctx context.Context, socket net.Conn, mode Mode, receive func([]byte)) (*Conn, error) {
-	running, stop := context.WithCancel(context.Background())
-	c := &Conn{socket: socket, records: packetio.NewBuffer(), receive: receive, stop: stop, header: rtp.Header{Version: 2, SSRC: 7}}
+	c := New(socket, receive)
 	go c.read()
-	go c.check(running, Check(mode, ""))
+	err := c.Connect(ctx, mode)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// New returns a connection that never reads its socket, so that many can share one. The caller passes what comes to Deliver.
+func New(socket net.Conn, receive func([]byte)) *Conn {
+	c := &Conn{socket: socket, records: packetio.NewBuffer(), receive: receive, header: rtp.Header{Version: 2, SSRC: 7}}
+	c.running, c.stop = context.WithCancel(context.Background())
+	return c
+}
+
+// Connect makes the handshakes of a connection from New.
+func (c *Conn) Connect(ctx context.Context, mode Mode) error {
+	go c.check(c.running, Check(mode, ""))
 	defer context.AfterFunc(ctx, c.Vanish)()
 	if err := c.connect(mode); err != nil {
 		c.Vanish()
-		return nil, errors.Join(err, ctx.Err())
+		return errors.Join(err, ctx.Err())
 	}
 	c.open.Store(true)
-	return c, nil
+	return nil
 }
 
 func (c *Conn) check(ctx context.Context, request []byte) {
@@ -107,19 +124,26 @@ func (c *Conn) check(ctx context.Context, request []byte) {
 }
 
 func (c *Conn) read() {
-	var header rtp.Header
 	for buffer := make([]byte, 1500); ; {
 		n, err := c.socket.Read(buffer)
-		switch packet, in := buffer[:n], c.in.Load(); {
-		case errors.Is(err, net.ErrClosed):
+		if errors.Is(err, net.ErrClosed) {
 			return
-		case n == 0:
-		case packet[0] >= 20 && packet[0] <= 63:
-			_, _ = c.records.Write(packet, nil) // it fails only once closed
-		case packet[0] >= 0x80 && in != nil:
-			if plain, err := in.DecryptRTP(packet, packet, &header); err == nil {
-				c.receive(plain[header.MarshalSize():])
-			}
+		}
+		c.Deliver(buffer[:n])
+	}
+}
+
+// Deliver takes a packet from the program, and may change it. It is not safe for concurrent use.
+func (c *Conn) Deliver(packet []byte) {
+	in := c.in.Load()
+	switch {
+	case len(packet) == 0:
+	case packet[0] >= 20 && packet[0] <= 63:
+		_, _ = c.records.Write(packet, nil) // it fails only once closed
+	case packet[0] >= 0x80 && in != nil:
+		plain, err := in.DecryptRTP(packet, packet, &c.opened)
+		if err == nil {
+			c.receive(plain[c.opened.MarshalSize():])
 		}
 	}
 }

@@ -31,18 +31,19 @@ const (
 	settleFor = 4 * time.Second
 )
 
-// newSource returns the lab's stream, of which 30% is keyframes.
-func newSource() *director.Source {
+// show returns the lab's stream, of which 30% is keyframes.
+func show() *scenario.Scenario {
 	const day = 24 * 60 * 60 // the source does not recognise chunks beyond its duration
 	stream := scenario.Stream{Mbps: streamRate.InMbps(), SizeJitter: 0.15, KeyframeShare: 0.3}
-	return director.NewSource(&scenario.Scenario{Duration: day, Stream: stream})
+	return &scenario.Scenario{Duration: day, Stream: stream}
 }
 
-type discard struct{}
+// signed takes the headers of the origin's chunks.
+type signed chan chunk.Header
 
-func (discard) State(playout.State) {}
-func (discard) Gap(_, _ uint64)     {}
-func (discard) Play(*chunk.Chunk)   {}
+func (signed) State(playout.State)   {}
+func (signed) Gap(_, _ uint64)       {}
+func (s signed) Play(c *chunk.Chunk) { s <- c.Header }
 
 // runPeer runs a node on a new socket until ctx ends.
 func runPeer(ctx context.Context, listen string, cfg peer.Config) (*peer.Peer, netip.AddrPort) {
@@ -65,14 +66,17 @@ func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()
 	check(err)
 	config := tree.OriginConfig{Key: key, Rate: streamRate, Began: unit.Instant(time.Now().UnixNano()), Reserve: func(uint64) {}}
 	config.Upload, config.Origins = oneSlot, []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(*host), originPort())}
-	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: discard{}, Origin: &failover.BroadcasterConfig{OriginConfig: config}})
+	sink := make(signed, 16)
+	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: sink, Origin: &failover.BroadcasterConfig{OriginConfig: config}})
 	go encode(ctx, origin)
+	go shrink(origin, sink)
 
 	link = invite.Link{Key: public, Origins: []invite.Address{invite.AddressOf(addr)}}
 	folder, err := os.MkdirTemp("", "relaybench")
 	check(err)
 	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", relayAddress())
-	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
+	cmd.Stderr = os.Stderr
+	giveCores(cmd, *cores)
 	relay, ready, err := launch.StartNode(ctx, cmd)
 	check(err)
 	link.Entries = []invite.Address{invite.AddressOf(netip.MustParseAddrPort(ready.Listen))}
@@ -99,7 +103,7 @@ func relayAddress() string {
 }
 
 func encode(ctx context.Context, origin *peer.Peer) {
-	source, began := newSource(), time.Now()
+	source, began := director.NewSource(show()), time.Now()
 	for index := 0; ; index++ {
 		pieces := source.Pieces(index)
 		for i, piece := range pieces {

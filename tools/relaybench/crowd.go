@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log"
@@ -24,10 +23,11 @@ import (
 )
 
 const (
-	joinEvery = 10 * time.Millisecond
 	// All must play within mostJoinTime of the last one's start, and none may be further than mostLag from live at its end.
 	mostJoinTime = time.Minute
 	mostLag      = 8 * time.Second
+	// catchUpFor is given to the last joiners before lag counts, since each starts up to two chunks back. Losses count from the first.
+	catchUpFor = 3 * time.Second
 )
 
 // crowd is the children, none of which relays.
@@ -35,12 +35,14 @@ type crowd struct {
 	link     invite.Link
 	config   tree.Config
 	source   *director.Source
+	hosts    *hosts
 	children []*child
 
 	mu                        sync.Mutex // guards these, and the children's fields
 	started, playing, waiting int
 	played, lost, wrong, left int
-	lags                      []time.Duration
+	lags                      []time.Duration // from a chunk's beginning
+	delays                    []time.Duration // from the signing of its last slice
 }
 
 type child struct {
@@ -64,6 +66,7 @@ func (ch *child) Play(played *chunk.Chunk) {
 	} else {
 		c.lost += int(played.Seq - ch.last - 1)
 		c.lags = append(c.lags, time.Since(time.Unix(0, int64(played.Time))))
+		c.delays = append(c.delays, time.Since(time.Unix(0, wholeAt(played.Seq).Load())))
 	}
 	if !known {
 		c.wrong++
@@ -73,17 +76,15 @@ func (ch *child) Play(played *chunk.Chunk) {
 
 // gather starts the children, and returns once all of them play, or at once if they are too many for that.
 func gather(ctx context.Context, link invite.Link) *crowd {
-	c := &crowd{link: link, source: newSource()}
-	c.config.Verifier = &sharedVerifier{Verifier: chunk.NewVerifier(link.Key)}
+	c := &crowd{link: link, source: watchedSource(), hosts: newHosts(link.Loopback().IsValid())}
+	c.config.Verifier = &sharedVerifier{Verifier: chunk.NewVerifier(link.Key), watched: !*small}
 	c.config.Origins, _ = invite.Resolve(ctx, link.Origins)
 	c.config.Entries, _ = invite.Resolve(ctx, link.Entries)
-	for len(c.children) < *children && wait.For(ctx, joinEvery) {
-		c.children = append(c.children, c.start(ctx))
-	}
-	for began := time.Now(); wait.For(ctx, time.Second); {
+	first := time.Now()
+	atRate(ctx, *children, *joins, func() { c.children = append(c.children, c.start(ctx)) })
+	for began := time.Now(); wait.For(ctx, 100*time.Millisecond); {
 		c.mu.Lock()
 		playing := c.playing
-		c.lags = c.lags[:0]
 		c.mu.Unlock()
 		if playing == *children || *tooMany {
 			break
@@ -91,19 +92,36 @@ func gather(ctx context.Context, link invite.Link) *crowd {
 			log.Fatalf("only %d children play", playing)
 		}
 	}
+	fmt.Printf("joining took %.1f s\n", time.Since(first).Seconds())
+	wait.For(ctx, catchUpFor)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lags, c.delays = nil, nil
 	return c
+}
+
+// atRate calls do so many times, at an even pace, unless ctx ends.
+func atRate(ctx context.Context, times, perSecond int, do func()) {
+	began := time.Now()
+	for i := range times {
+		if !wait.For(ctx, time.Duration(i)*time.Second/time.Duration(perSecond)-time.Since(began)) {
+			return
+		}
+		do()
+	}
 }
 
 func (c *crowd) start(ctx context.Context) *child {
 	ch, listen := &child{crowd: c, began: time.Now()}, ":0"
-	if c.started++; c.link.Loopback().IsValid() { // a relay limits the handshakes of each address
-		listen = fmt.Sprintf("127.1.%d.%d:0", c.started>>7, 1+c.started&127)
-	}
+	c.started++
 	ctx, ch.stop = context.WithCancel(ctx)
 	if modes[*by] != 0 {
-		from, _ := netip.ParseAddrPort(listen) // zero for any address
-		go runStandIn(ctx, from.Addr(), c.link.Key, c.config, ch)
+		go c.runStandIn(ctx, c.config, ch)
 		return ch
+	}
+	from := c.hosts.next()
+	if from.IsValid() {
+		listen = netip.AddrPortFrom(from, 0).String()
 	}
 	runPeer(ctx, listen, peer.Config{Broadcast: c.link.Key, Sink: ch, Viewer: &tree.ViewerConfig{Config: c.config, Leaf: true}})
 	return ch
@@ -140,10 +158,8 @@ func (c *crowd) end(ch *child) {
 func (c *crowd) report() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.Sort(c.lags); len(c.lags) > 0 {
-		fmt.Printf("%d children played %d chunks; %d lost, %d wrong, %d children left behind; lag p50 %.2f s, p99 %.2f s, max %.2f s\n", c.started-c.waiting, c.played,
-			c.lost, c.wrong, c.left, c.lags[len(c.lags)/2].Seconds(), c.lags[len(c.lags)*99/100].Seconds(), c.lags[len(c.lags)-1].Seconds())
-	}
+	fmt.Printf("%d children played %d chunks; %d lost, %d wrong, %d children left behind\n", c.started-c.waiting, c.played, c.lost, c.wrong, c.left)
+	fmt.Printf("lag %s; after the origin's last slice %s\n", spread(c.lags), spread(c.delays))
 	if *tooMany {
 		fmt.Printf("%d more were never admitted\n", c.waiting)
 	}
@@ -152,26 +168,12 @@ func (c *crowd) report() {
 	}
 }
 
-// sharedVerifier checks each slice's signature once. A child's copy must then have the very same bytes.
-type sharedVerifier struct {
-	chunk.Verifier
-	mu     sync.Mutex
-	recent [1024]*chunk.Slice
-}
-
-func (v *sharedVerifier) Slice(raw []byte) (*chunk.Slice, error) {
-	place := &v.recent[chunk.ClaimedPos(raw)%chunk.Pos(len(v.recent))]
-	v.mu.Lock()
-	known := *place
-	v.mu.Unlock()
-	if known != nil && bytes.Equal(known.Raw, raw) {
-		return known, nil
+// spread describes some times, and sorts them.
+func spread(times []time.Duration) string {
+	n := len(times)
+	if n == 0 {
+		return "unknown"
 	}
-	slice, err := v.Verifier.Slice(raw)
-	if err == nil {
-		v.mu.Lock()
-		*place = slice
-		v.mu.Unlock()
-	}
-	return slice, err
+	slices.Sort(times)
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, max %.2f s", times[n/2].Seconds(), times[n*99/100].Seconds(), times[n-1].Seconds())
 }

@@ -1,13 +1,14 @@
 //go:build linux
 
 // Relaybench measures what it costs one relay to feed many programs or browsers, and checks that each of them gets every chunk.
-// The relay is the real program, held to one thread. The origin and the children are the product's own nodes,
-// each on a socket of its own, but all in this process.
+// The relay is the real program, on cores of its own. The origin and the children are the product's own nodes, all in this process.
 //
-//	go run ./tools/relaybench -umbra bin/umbra -children 1500
-//	go run ./tools/relaybench -umbra bin/umbra -by rtp -chromium   # stand-ins for browsers, and a real one
-//	go run ./tools/relaybench -umbra bin/umbra -by rtp -children 3000 -too-many
-//	go run ./tools/relaybench -floor -children 1500     # only sealing and sending, which is the limit
+//	go run ./tools/relaybench -by rtp -cores 5 -children 4000 -upload 12Gbps    # stand-ins for browsers
+//	go run ./tools/relaybench -by rtp -cores 6 -children 15000 -small
+//	go run ./tools/relaybench -by rtp -cores 7 -children 3000 -storm 1500       # handshakes beside them
+//	go run ./tools/relaybench -by rtp -cores 1 -children 3000 -too-many
+//	go run ./tools/relaybench -by rtp -chromium                                 # with a real browser too
+//	go run ./tools/relaybench -by rtp -floor -children 1000                     # only sealing and sending, which is the limit
 //
 // On several machines, start the relay on one, and children with the link that it prints on the others:
 //
@@ -23,6 +24,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"umbra/internal/net/invite"
@@ -32,6 +34,11 @@ import (
 var (
 	umbra    = flag.String("umbra", "bin/umbra", "the program to measure")
 	children = flag.Int("children", 400, "how many children to run")
+	cores    = flag.Int("cores", 1, "how many cores the relay gets")
+	small    = flag.Bool("small", false, "the children are browsers that watch the small picture")
+	joins    = flag.Int("joins", 200, "how many children start each second")
+	storm    = flag.Int("storm", 0, "how many more browsers each second connect, open a lane and leave")
+	sockets  = flag.Bool("sockets", false, "give each stand-in a socket of its own, so that the relay pays for cutting trains up and for waking each reader")
 	length   = flag.Duration("time", 20*time.Second, "how long to measure, once all of them play")
 	churn    = flag.Float64("churn", 0, "the share of the children that vanishes, and is replaced, each minute")
 	host     = flag.String("host", "127.0.0.1", "the address of the origin and the relay")
@@ -51,6 +58,10 @@ func main() {
 	switch {
 	case *by != "udp" && modes[*by] == 0:
 		log.Fatal("-by takes udp, rtp or channel")
+	case *by == "udp" && (*small || *storm > 0):
+		log.Fatal("-small and -storm need -by rtp or -by channel")
+	case *joins < 1 || *cores < 1:
+		log.Fatal("-joins and -cores must be at least 1")
 	case *floor:
 		measureFloor(ctx)
 	case *linkText != "":
@@ -75,11 +86,16 @@ func measureRelay(ctx context.Context) {
 	crowd := gather(ctx, link)
 	threads := fmt.Sprintf("/proc/%d/task/*", pid)
 	began, before := time.Now(), processorTime(threads)
+	var calling sync.WaitGroup
+	if *storm > 0 {
+		calling.Go(func() { crowd.callers(ctx) })
+	}
 	crowd.watch(ctx)
 	fed := *children - crowd.waiting
 	reportCost(processorTime(threads)-before, time.Since(began), fed)
 	_, resident := procs.Usage(pid)
 	fmt.Printf("%d kB for each child\n", (resident-alone)/1000/int64(max(fed, 1)))
+	calling.Wait()
 	reportChromium()
 	stop()
 	crowd.report()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
@@ -30,31 +31,35 @@ type standIn struct {
 	began    time.Time
 	relay    netip.AddrPort
 	conn     *standin.Conn
-	node     *tree.Viewer
+	node     tree.Node
 	endpoint *transport.Endpoint
 	queued   [][]byte
 	timer    *time.Timer
 	armed    unit.Instant
 }
 
-// runStandIn runs a leaf until ctx ends. from may be zero.
-func runStandIn(ctx context.Context, from netip.Addr, broadcast ed25519.PublicKey, cfg tree.Config, sink playout.Sink) {
+// runStandIn runs a leaf until ctx ends.
+func (c *crowd) runStandIn(ctx context.Context, cfg tree.Config, sink playout.Sink) {
 	v := &standIn{began: time.Now(), relay: cfg.Entries[0]}
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	public, key, err := ed25519.GenerateKey(nil)
 	check(err)
 	cfg.Self, err = identity.Of(public)
 	check(err)
-	if v.conn, err = standin.Dial(ctx, from, v.relay, modes[*by], v.receive); ctx.Err() != nil {
+	conn, err := c.hosts.dial(ctx, c.hosts.next(), v.relay, v.receive)
+	for err != nil && wait.For(ctx, time.Second) {
+		conn, err = c.hosts.dial(ctx, c.hosts.next(), v.relay, v.receive)
+	}
+	if err != nil {
 		return
 	}
-	check(err)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.conn = conn
 	context.AfterFunc(ctx, v.conn.Vanish)
 	cfg.Carrier = v
 	rand.Read(cfg.Seed[:])
-	v.endpoint = transport.NewEndpoint(key, broadcast, v)
-	v.node = tree.NewViewer(v.now(), tree.ViewerConfig{Config: cfg, Leaf: true}, struct {
+	v.endpoint = transport.NewEndpoint(key, c.link.Key, v)
+	v.node = newLeaf(v.now(), tree.ViewerConfig{Config: cfg, Leaf: true}, struct {
 		*transport.Endpoint
 		playout.Sink
 	}{v.endpoint, sink})
@@ -77,6 +82,9 @@ func (v *standIn) receive(data []byte) {
 func (v *standIn) turn(event func(now unit.Instant)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.node == nil {
+		return
+	}
 	now := v.now()
 	event(now)
 	if next := v.node.Advance(now); v.armed == 0 || next < v.armed {
