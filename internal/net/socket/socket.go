@@ -53,7 +53,7 @@ type Socket struct {
 	traffic   atomic.Int64 // all but what QUIC sends
 	nat64     nat64.Translator
 	strangers *strangers
-	diverted  [quicBit]func(Datagram) // by the first byte
+	diverted  [1 << 8]func(Datagram) // by the first byte
 
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
