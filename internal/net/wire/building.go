@@ -134,6 +134,8 @@ type Doors struct {
 	// Squeeze is what many of them have lately felt, and Squeezed how many.
 	Squeeze  Squeeze
 	Squeezed uint16
+	// Servers are those that are assigned to the address.
+	Servers []Server
 }
 
 func (m *Doors) code(c *coder) {
@@ -146,6 +148,7 @@ func (m *Doors) code(c *coder) {
 	u8(c, &m.Squeeze)
 	u16(c, &m.Squeezed)
 	list(c, &m.Doors, MaxDoors, (*Door).code)
+	list(c, &m.Servers, MaxAssigned, (*Server).code)
 }
 
 // Ring takes a card to another screen at the same public address, by way of their directory.

@@ -39,6 +39,7 @@ const (
 	kindNotes
 	kindCall
 	kindIndoors
+	kindRoster
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -89,6 +90,7 @@ var makers = map[kind]func() Message{
 	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp], kindAskNotes: fresh[AskNotes], kindNotes: fresh[Notes],
 	kindOpenings: fresh[Openings],
 	kindIndoors:  fresh[Indoors],
+	kindRoster:   fresh[Roster],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

@@ -120,6 +120,7 @@ func (f filler) packet(k kind) *Packet {
 	case *Ask:
 		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
 	case *Welcome:
+		m.Small |= 1
 		if m.Verdict |= 1; !m.TellsEnd() {
 			m.End = nil
 		}
@@ -214,11 +215,14 @@ func TestTheLargestMessagesFitADatagram(t *testing.T) {
 }
 
 func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
-	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome, kindOutdated}, kindLineClaim: {kindLineVerdict}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}, kindStalled: {kindRally}} {
+	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome, kindOutdated}, kindLineClaim: {kindLineVerdict}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}, kindStalled: {kindRally}, kindRoster: {kindRoster}} {
 		for _, k := range answers {
 			smallest := &Packet{Msg: makers[question]()}
 			if k == kindWelcome {
 				smallest.Msg = &Ask{Version: Version}
+			}
+			if k == kindRoster {
+				smallest.Msg = &Roster{Slots: 1}
 			}
 			if answer := largest(k); answer.Size() > smallest.Size() {
 				t.Errorf("%T takes %d bytes, and %T only %d", answer.Msg, answer.Size(), smallest.Msg, smallest.Size())

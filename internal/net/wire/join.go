@@ -119,6 +119,7 @@ type Welcome struct {
 	Observed netip.AddrPort   // where the Ask came from
 	Entries  []netip.AddrPort // others to ask, best first
 	Small    SmallPicture
+	Servers  []Server // those that are assigned to the asker's address, if there is a small picture; they take the room of two Entries
 
 	// A referral ends here.
 	Rate     unit.Rate     // the stream's
@@ -139,8 +140,11 @@ func (m *Welcome) code(c *coder) {
 	u64(c, &m.Nonce)
 	u8(c, &m.Verdict)
 	c.addr(&m.Observed)
-	list(c, &m.Entries, MaxEntries, func(a *netip.AddrPort, c *coder) { c.addr(a) })
+	list(c, &m.Entries, MaxEntries-min(len(m.Servers), 2), func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u8(c, &m.Small)
+	if m.Small != NoSmall {
+		list(c, &m.Servers, MaxAssigned, (*Server).code)
+	}
 	if m.Verdict == Referred {
 		return
 	}
