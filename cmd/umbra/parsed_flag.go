@@ -27,3 +27,11 @@ func (f *parsedFlag[T]) Set(text string) error {
 	f.text, f.value = text, &value
 	return err
 }
+
+// orZero returns the zero value if the flag has none.
+func (f *parsedFlag[T]) orZero() (value T) {
+	if f.value != nil {
+		value = *f.value
+	}
+	return value
+}

@@ -56,7 +56,7 @@ func (d *Daemon) originFiles() []string {
 	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
 	}
-	return slices.Concat(names, []string{datadir.SecretsFile, HistoryFile}, archive.Contents(d.Dir.Path))
+	return slices.Concat(names, []string{datadir.SecretsFile, HistoryFile, datadir.EventFile}, archive.Contents(d.Dir.Path))
 }
 
 // takeBack goes on with a broadcast whose files were set aside while its key was missing. They include its

@@ -41,6 +41,11 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	for _, w := range status.Warnings {
 		out <- prometheus.MustNewConstMetric(activeWarning, prometheus.GaugeValue, 1, w.Code, string(w.Severity))
 	}
+	if status.Fleet != nil {
+		for _, server := range status.Fleet.Servers {
+			collectServer(out, server)
+		}
+	}
 	body, err := json.Marshal(status)
 	if err == nil {
 		err = json.Unmarshal(body, &fields)

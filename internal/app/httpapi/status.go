@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"umbra/internal/app/fleet"
 	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/net/identity"
@@ -65,6 +66,7 @@ type Status struct {
 	Backup       *Backup       `json:"backup,omitempty"`
 	Directing    *Directing    `json:"directing,omitempty"`
 	SmallPicture *SmallPicture `json:"small_picture,omitempty"`
+	Fleet        *fleet.Status `json:"fleet,omitempty"`
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`

@@ -108,22 +108,14 @@ func (h *history) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	httpapi.WriteJSON(w, h.after(after))
 }
 
-// run reads the file and then keeps it up to date. A disk that hangs delays the origin's exit by a second at most.
-func (h *history) run(ctx context.Context) error {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for h.failed(h.load()) && wait.For(ctx, retryHistory) {
-		}
-		for ctx.Err() == nil && h.failed(h.write(ctx)) && wait.For(ctx, retryHistory) {
-		}
-	}()
-	<-ctx.Done()
-	select {
-	case <-done:
-	case <-time.After(time.Second):
+// run reads the file and then keeps it up to date.
+func (h *history) run(ctx context.Context) error { return onDisk(h.keep)(ctx) }
+
+func (h *history) keep(ctx context.Context) {
+	for h.failed(h.load()) && wait.For(ctx, retryHistory) {
 	}
-	return nil
+	for ctx.Err() == nil && h.failed(h.write(ctx)) && wait.For(ctx, retryHistory) {
+	}
 }
 
 func (h *history) failed(err error) bool {

@@ -75,6 +75,7 @@ type origin struct {
 	listening  listening
 	director   *director.Director
 	history    *history
+	servers    servers
 	keep       *archive.Origin
 	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
 	// privateAddr is a backup's own, if its link leaves that out.
@@ -110,6 +111,10 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	o.route()
+	o.listServers()
+	if err := o.keepFigures(); err != nil {
+		return err
+	}
 	o.Go(o.record.run)
 	o.Go(o.history.run)
 	o.Go(o.small.Run)
@@ -223,7 +228,7 @@ func (chunkSink) Gap(_, _ uint64)       {}
 func (o *origin) route() {
 	o.Serve(o.guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
-		s.SmallPicture = o.small.Status()
+		s.SmallPicture, s.Fleet = o.small.Status(), o.servers.status()
 		s.Directing = o.director.Directing()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
 		s.Telescopes = o.director.Telescopes()

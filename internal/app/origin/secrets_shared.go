@@ -46,22 +46,28 @@ type secretExchange struct {
 }
 
 // open takes the key with this start's secrets.
-func (x *secretExchange) open(key datadir.Key) error {
+func (x *secretExchange) open(key datadir.Key) (err error) {
 	x.key.Store(&key)
 	x.unsaved = make(chan struct{}, 1)
-	raw, err := hkdf.Key(sha256.New, key.Seed, nil, "umbra sealed secrets 1", 32)
+	x.sealer, err = newSealer(key.Seed, "umbra sealed secrets 1")
 	if err != nil {
-		return err
-	}
-	block, err := aes.NewCipher(raw)
-	if err != nil {
-		return err
-	}
-	if x.sealer, err = cipher.NewGCMWithRandomNonce(block); err != nil {
 		return err
 	}
 	x.derived, err = secretsOf(datadir.Key{Seed: key.Seed})
 	return err
+}
+
+// newSealer returns a cipher for one purpose, which only those who have the broadcast's key can use.
+func newSealer(seed []byte, purpose string) (cipher.AEAD, error) {
+	raw, err := hkdf.Key(sha256.New, seed, nil, purpose, 32)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(raw)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
 }
 
 func (x *secretExchange) current() secrets { return x.key.Load().Secrets }

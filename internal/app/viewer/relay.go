@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 
+	"umbra/internal/app/fleet"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/web"
 	"umbra/internal/base/health"
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/socket"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree"
 )
 
 // ParseUpload reads what a relay's connection can send.
@@ -33,4 +36,19 @@ func (v *viewer) serveRelay() {
 			Advice: fmt.Sprintf("The test needs other viewers or relays. If this lasts while they are watching, open or forward UDP port %d.", v.Socket.Addr().Port()),
 		})
 	})
+}
+
+// joinFleet has a relay check in at the origins, so that the operator sees it.
+func (v *viewer) joinFleet() {
+	member := fleet.NewMember(fleet.MemberConfig{
+		Key: v.Key.Private(), Broadcast: v.Link.Key, Name: v.cfg.Name, Version: v.Version, Pass: v.cfg.Pass, Send: v.Socket.Write,
+		Duty: func() fleet.Duty {
+			full := v.Peer.Status().Status
+			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting}
+			v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { duty.Origins = node.Origins() })
+			return duty
+		},
+	})
+	v.Socket.Divert(socket.Fleet, member.Receive)
+	v.Go(member.Run)
 }

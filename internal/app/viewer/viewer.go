@@ -11,6 +11,7 @@ import (
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/fleet"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/web"
@@ -41,6 +42,9 @@ type Config struct {
 	Headless bool
 	// Relay makes a headless peer a relay: it need keep nothing, and listens on the usual port.
 	Relay bool
+	// Name is what the operator's console calls a relay, and Pass shows there that it is one of the operator's own.
+	Name string
+	Pass fleet.Pass
 	// Upload, if not zero, is what the connection can send, which is then not measured.
 	Upload unit.Rate
 	// Gateway is the address on which a relay serves HLS for a cache, or empty.
@@ -195,6 +199,7 @@ func (v *viewer) route(token string) {
 	})
 	if v.cfg.Relay {
 		v.serveRelay()
+		v.joinFleet()
 	} else if v.cfg.Headless {
 		v.Web.Handle("/", web.Handler(web.Keeper))
 	} else {

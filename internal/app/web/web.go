@@ -27,6 +27,7 @@ const (
 	Relay   Page = "pages/relay.html"
 
 	browse Page = "pages/browse.html"
+	report Page = "pages/report.html"
 )
 
 // policy lets a page load nothing from outside, run no inline script, turn no
@@ -51,6 +52,9 @@ func Handler(home Page) http.Handler {
 	mux.HandleFunc("GET /browse", browse.serve)
 	if home == Viewer || home == Relay {
 		mux.HandleFunc("GET /keeper", Keeper.serve) // either may keep too
+	}
+	if home == Console {
+		mux.HandleFunc("GET /report", report.serve)
 	}
 	mux.HandleFunc("GET /assets/{name}", serveAsset)
 	mux.HandleFunc("GET /assets/vendor/{name}", serveAsset)

@@ -1,18 +1,14 @@
 // The console's charts of the last hour, from the origin's /history.
 
 import { request } from "./api.js";
-import { find } from "./dom.js";
-import { compact, count, percent, seconds, utc } from "./format.js";
+import { count, percent, seconds } from "./format.js";
+import { makePlot } from "./plot.js";
 
 const MAX_SAMPLES = 3600;
 const LEAST_SPAN_S = 60;
 const HEIGHT = 150;
-const LINE_COLOURS = ["--corona", "--sky", "--bad"];
 /** Samples come each second. Between two that are further apart than this, the origin was down. */
 const OUTAGE_MS = 2500;
-
-const style = getComputedStyle(document.documentElement);
-const colour = (/** @type {string} */ name) => style.getPropertyValue(name);
 
 /** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>, needsViewers?: boolean}[]} */
 const CHARTS = [
@@ -23,49 +19,24 @@ const CHARTS = [
   { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" }, needsViewers: true },
 ];
 
-const axis = { stroke: colour("--quiet"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
-
 /** uPlot's own range for a single sample is years long. @param {ArrayLike<number>} times @returns {[number, number]} */
 function timeRange(times) {
   const last = times[times.length - 1] ?? Date.now() / 1000;
   return [Math.min(times[0] ?? last, last - LEAST_SPAN_S), last];
 }
 
-const plots = CHARTS.map(({ id, show, lines, needsViewers }) => {
-  const box = find(id, HTMLElement);
-  const plot = new uPlot({
-    width: box.clientWidth,
+const plots = CHARTS.map(({ id, show, lines, needsViewers }) => ({
+  needsViewers,
+  keys: /** @type {(keyof Sample)[]} */ (Object.keys(lines)),
+  plot: makePlot(id, Object.values(lines), {
     height: HEIGHT,
-    padding: [8, 12, 0, 0],
-    cursor: { drag: { x: false }, y: false, sync: { key: "history" } },
-    scales: {
-      x: { range: (self) => timeRange(self.data[0]) },
-      y: { range: (_, __, top) => [0, Math.max(2, top * 1.15)] },
-    },
-    axes: [
-      { ...axis, size: 26, space: 62, values: (_, times) => times.map((t) => utc(t * 1000).slice(11).replace(/:00$/, "")) },
-      { ...axis, size: 42, values: (_, values) => values.map(compact) },
-    ],
-    series: [
-      { class: "time" },
-      ...Object.values(lines).map((label, i) => ({
-        label,
-        stroke: colour(LINE_COLOURS[i]),
-        fill: i ? undefined : `${colour("--corona")}1c`,
-        dash: i ? [5, 3] : undefined,
-        width: 1.5,
-        points: { show: false },
-        // With no cursor on the chart, the legend gives the newest value.
-        value: (/** @type {uPlot} */ self, /** @type {number | null} */ value) => {
-          const known = typeof self.legend.idx === "number" ? value : self.data[i + 1]?.at(-1);
-          return typeof known === "number" ? show(known) : "–";
-        },
-      })),
-    ],
-  }, undefined, box);
-  new ResizeObserver(() => plot.setSize({ width: box.clientWidth, height: HEIGHT })).observe(box);
-  return { plot, needsViewers, keys: /** @type {(keyof Sample)[]} */ (Object.keys(lines)) };
-});
+    show,
+    resting: (values) => values[values.length - 1],
+    time: { range: (self) => timeRange(self.data[0]) },
+    leastTop: 2,
+    drag: { x: false },
+  }),
+}));
 
 /** @type {Sample[]} */
 let samples = [];

@@ -10,6 +10,7 @@ import { find, say, show, write } from "./dom.js";
 import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
 import { showRate } from "./rate.js";
+import { showServers } from "./servers.js";
 import { showTelescopes } from "./telescopes.js";
 import { showTreeTop } from "./treetop.js";
 import { showVouching } from "./vouching.js";
@@ -153,6 +154,7 @@ followStatus((status) => {
   showBackup(status);
   showArchive(status?.archive);
   showControls(status);
+  showServers(status?.fleet);
   showVouching(status);
   showTelescopes(status);
   showDirecting(status);

@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/base/wait"
+)
+
+const (
+	listFile = "servers.json"
+	// The list is saved as soon as a server comes or goes, and every saveEvery for the sake of its figures.
+	saveEvery = 30 * time.Second
+)
+
+// Folder is the part of a datadir.Dir that holds the list.
+type Folder interface {
+	Load(name string, record any) error
+	Save(name string, record any) error
+}
+
+// Keep reads the last run's list, and then keeps the file up to date until ctx ends. So an origin that restarts misses a
+// server which went meanwhile. A damaged file costs only that. Keep hangs with the disk, and the list does not.
+func (l *List) Keep(ctx context.Context, folder Folder) {
+	var saved []Server
+	for {
+		err := folder.Load(listFile, &saved)
+		if errors.Is(err, datadir.ErrDamaged) {
+			saved, err = nil, folder.Save(listFile, []Server{})
+		}
+		if err == nil {
+			break
+		}
+		if !wait.For(ctx, saveEvery) {
+			return
+		}
+	}
+	l.recall(saved)
+	samePlace := func(a, b Server) bool {
+		return a.Key == b.Key && a.Run == b.Run && a.Own == b.Own && a.State == b.State
+	}
+	for savedAt, running := time.Now(), true; running; {
+		running = wait.For(ctx, time.Second)
+		now := l.Servers()
+		figuresDue := !running || time.Since(savedAt) > saveEvery
+		if slices.Equal(now, saved) || !figuresDue && slices.EqualFunc(now, saved, samePlace) {
+			continue
+		}
+		err := folder.Save(listFile, now)
+		if err == nil {
+			saved, savedAt = now, time.Now()
+		}
+	}
+}
+
+// recall adds the servers of an earlier run that have not checked in yet.
+func (l *List) recall(servers []Server) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	present := slices.Collect(maps.Values(l.entries))
+	for _, s := range servers {
+		e := &entry{Server: s, heardAt: l.looks}
+		if !s.State.Gone() {
+			e.State = Awaited
+		}
+		if l.entries[s.Key] == nil && !slices.ContainsFunc(present, func(p *entry) bool { return p.replaces(e) }) {
+			l.place(e)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"umbra/internal/app/fleet"
+	"umbra/internal/app/httpapi"
+	"umbra/internal/app/peer"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/socket"
+)
+
+// servers is the origin's list of relays.
+type servers struct {
+	list  *fleet.List
+	room  atomic.Pointer[fleet.Room]       // as of the last look
+	named atomic.Pointer[[]netip.AddrPort] // the link's entry peers
+}
+
+func (s *servers) status() *fleet.Status { return new(s.list.Status(s.room.Load())) }
+
+func (o *origin) serverPass() fleet.Pass { return fleet.PassOf(o.Key.Seed, o.secrets.current().Token) }
+
+// listServers takes the servers' check-ins, and adds the list's warnings and controls.
+func (o *origin) listServers() {
+	s := &o.servers
+	s.list = fleet.NewList()
+	s.named.Store(new([]netip.AddrPort))
+	door := fleet.NewDoor(fleet.DoorConfig{
+		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, Send: o.Socket.Write,
+		Named: func(addr netip.AddrPort) bool { return slices.Contains(*s.named.Load(), addr) },
+	})
+	o.Socket.Divert(socket.Fleet, door.Receive)
+	o.Go(door.Run)
+	o.Go(s.list.TestPorts)
+	o.Go(o.followEntries)
+	o.Go(onDisk(func(ctx context.Context) { s.list.Keep(ctx, o.Dir) }))
+	watch := fleet.Watch{Health: o.Health}
+	o.EachSecond(func(_ context.Context, p peer.Status) {
+		s.list.Look()
+		s.room.Store(fleet.RoomOf(p.Status, o.Peer.SmallStatus()))
+		watch.Look(*s.status())
+	})
+	o.Web.Guarded("GET /control/server-pass", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(w, map[string]string{"pass": o.serverPass().String()})
+	}))
+	httpapi.Control(o.Web, "forget-servers", func(struct{}) error {
+		s.list.ForgetGone()
+		return nil
+	})
+}
+
+// followEntries looks the link's entry peers up now and then, since the operator may point a name at another server.
+func (o *origin) followEntries(ctx context.Context) error {
+	for running := len(o.Link.Entries) > 0; running; running = wait.For(ctx, lookUpEvery) {
+		found, _ := invite.Resolve(ctx, o.Link.Entries)
+		o.servers.named.Store(&found)
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package recap
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A stretch is a span that counts.
+type stretch struct {
+	*Span
+	run      uint64
+	from, to int64
+	// contested says that the other origin had an audience at the same time, which is left out.
+	contested bool
+}
+
+// timeline returns spans in order, of which no two share a second. Two origins can both act while they are parted, and a viewer
+// with no parent then tells its count to both. So their figures are never added, and the span with the larger audience counts.
+func timeline(records []Record) (kept []stretch) {
+	var all []stretch
+	for _, r := range records {
+		if r.Span != nil && r.Span.Seconds > 0 {
+			all = append(all, stretch{Span: r.Span, run: r.Run, from: r.At, to: r.At + r.Span.Seconds})
+		}
+	}
+	slices.SortFunc(all, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.run, b.run)) })
+	for _, s := range all {
+		if len(kept) == 0 || kept[len(kept)-1].to <= s.from {
+			kept = append(kept, s)
+			continue
+		}
+		last := &kept[len(kept)-1]
+		contested := last.contested || last.Sums.Owed > 0 && s.Sums.Owed > 0
+		if s.outweighs(*last) {
+			*last = s
+		}
+		last.contested = contested
+	}
+	return kept
+}
+
+func (s stretch) outweighs(other stretch) bool {
+	order := cmp.Or(cmp.Compare(s.Sums.Owed*other.Seconds, other.Sums.Owed*s.Seconds), cmp.Compare(s.People.all(), other.People.all()))
+	return order > 0 || order == 0 && s.OnAir && !other.OnAir
+}
+
+// show returns the part of a timeline from the first second on air to the last.
+func show(line []stretch) []stretch {
+	for len(line) > 0 && !line[0].OnAir {
+		line = line[1:]
+	}
+	for len(line) > 0 && !line[len(line)-1].OnAir {
+		line = line[:len(line)-1]
+	}
+	return line
+}
