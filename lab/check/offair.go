@@ -41,11 +41,10 @@ func (c *Checker) MustBeLeftOut(index int) bool {
 	})
 }
 
-// MayBeLeftOut reports whether a second may have been made off air, or after a reopening that was lost.
+// MayBeLeftOut reports whether a second may have been made off air.
 func (c *Checker) MayBeLeftOut(index int) bool {
 	return slices.ContainsFunc(c.offAir, func(off span) bool {
-		_, lost := c.origins.firstMeeting(off.to)
-		return Due(index+1) > off.from-dateSlack && (lost || Due(index)-dateSlack < off.to)
+		return Due(index+1) > off.from-dateSlack && Due(index)-dateSlack < off.to
 	})
 }
 
