@@ -3,6 +3,7 @@ package tree_test
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -23,7 +24,8 @@ type twins struct {
 	first, backup *twin
 	// parted, if set, reports whether two machines cannot reach each other.
 	parted  func(a, b *machine) bool
-	archive []archived // all that either origin has signed
+	archive []archived    // all that either origin has signed
+	loop    time.Duration // if set, the source repeats after so long
 }
 
 // twin is one of the origins, with its disk and its source.
@@ -146,7 +148,7 @@ func (w *twins) run(d time.Duration) {
 				o.inChunk = true
 			}
 			if o.inChunk {
-				o.node.Feed.Write(now, binary.BigEndian.AppendUint64(nil, uint64(w.now.Add(-o.later))))
+				o.node.Feed.Write(now, binary.BigEndian.AppendUint64(nil, uint64(1e18+w.now.Add(-o.later).Sub(1e18-unit.Instant(w.loop))%cmp.Or(w.loop, math.MaxInt64))))
 			}
 		}
 	}

@@ -182,13 +182,14 @@ func (b *Buffer) Newest() Signed {
 	return b.signed[len(b.signed)-1]
 }
 
-// match counts the takes from the newest signed chunk that is among them. If several have its content, as
-// those of a silent still picture may, it is the nearest in time.
+// match counts the takes from the newest signed chunk that is among them. In a loop or a
+// silent still picture, several have its content, so it must have about the same date too.
 func (b *Buffer) match() {
+	loops := b.skew.ownPast.loops() || b.skew.otherPast.loops()
 	for _, s := range slices.Backward(b.signed) {
 		found := -1
 		for i, t := range b.takes {
-			if !t.Whole || !b.skew.same(t.print, s.Print) {
+			if !t.Whole || !b.skew.same(t.print, s.Print) || loops && t.Made.Sub(s.Time).Abs() >= chunkTime {
 				continue
 			}
 			if found < 0 || t.Made.Sub(s.Time).Abs() < b.takes[found].Made.Sub(s.Time).Abs() {

@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 )
@@ -37,3 +38,30 @@ func (k *skew) same(a, b uint64) bool {
 func (k *skew) has(h history, print uint64) bool {
 	return slices.ContainsFunc(h, func(d dated) bool { return k.same(d.print, print) })
 }
+
+// period returns the least time after which the history has had a fingerprint again, with the same pictures and sound. It is zero if it has not.
+func (h history) period(print uint64) (least time.Duration) {
+	var last unit.Instant
+	for _, d := range h {
+		if d.print != print {
+			continue
+		}
+		if apart := d.made.Sub(last); last != 0 && (least == 0 || apart < least) {
+			least = apart
+		}
+		last = d.made
+	}
+	return least
+}
+
+// longestLoop is the period up to which one round of a clip can be taken for another at an origin whose feed is later.
+const longestLoop = 2 * (maxSkew + chunkTime)
+
+// inShortLoop reports whether this origin's source has had a second so often that its content does not say which round it is of.
+func (k *skew) inShortLoop(print uint64) bool {
+	period := k.ownPast.period(print)
+	return period != 0 && period <= longestLoop
+}
+
+// loops reports whether the newest second has come before.
+func (h history) loops() bool { return len(h) > 0 && h.period(h[len(h)-1].print) != 0 }

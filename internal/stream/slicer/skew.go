@@ -33,6 +33,7 @@ type dated struct {
 }
 
 // note adds d to its origin's list, and returns how much later it is than the nearest with the same content at the other one.
+// Two feeds of a short loop count as level.
 func (k *skew) note(list *[]dated, d dated, others []dated) (later time.Duration, found bool) {
 	if slices.ContainsFunc(*list, func(old dated) bool { return old.print == d.print && old.made == d.made }) {
 		return 0, false
@@ -43,6 +44,9 @@ func (k *skew) note(list *[]dated, d dated, others []dated) (later time.Duration
 		if apart := d.made.Sub(o.made); k.same(o.print, d.print) && d.heard.Sub(o.heard) < maxSkew+chunkTime && (!found || apart.Abs() < later.Abs()) {
 			later, found = apart, true
 		}
+	}
+	if k.inShortLoop(d.print) {
+		return 0, found
 	}
 	return later, found
 }

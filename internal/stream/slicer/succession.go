@@ -47,7 +47,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	}
 	// A pause breaks the count, but the last chunk before it can still be found. Dates cannot tell a short one from its successor.
 	last := slices.IndexFunc(takes, func(t *Take) bool { return t.Whole && t.Place == place-1 && SamePictures(t.print, b.Newest().Print) })
-	found := !s.counted && last >= 0 && lacked == b.Newest().Seq+1
+	found := !s.counted && last >= 0 && lacked == b.Newest().Seq+1 && !b.inShortLoop()
 	if found {
 		next = last + 1
 	}
@@ -78,6 +78,9 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	switch {
 	case found:
 		s.Place = place
+	case !s.counted && lacked != 0 && b.inShortLoop():
+		// The dates have decided. With places that agree, viewers do not take the loop's next round for seconds that they have played.
+		s.Place = place - min(place, uint32(len(s.unshown)))
 	case !s.counted:
 	case from == len(takes):
 		s.Place = place
@@ -87,6 +90,11 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		s.Place = takes[from].Place
 	}
 	return s
+}
+
+// inShortLoop reports whether the source has lately been one.
+func (b *Buffer) inShortLoop() bool {
+	return slices.ContainsFunc(b.skew.own, func(d dated) bool { return b.skew.inShortLoop(d.print) })
 }
 
 // apart returns how far apart the two origins' feeds are. Those that are level may be a chunk apart when one is signed.
