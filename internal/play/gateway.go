@@ -88,7 +88,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		old := g.current.Load()
 		next := *old
 		next.state, next.replaced = at.state[chunk.Full], make(chan struct{})
-		if e.chunk != nil && e.picture == chunk.Full {
+		if e.whole().chunk != nil && e.picture == chunk.Full {
 			g.add(&next, e.chunk)
 		}
 		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())

@@ -34,6 +34,7 @@ type event struct {
 	state    playout.State
 	from, to uint64 // the numbers that a gap or a chunk accounts for
 	chunk    *chunk.Chunk
+	overlaps bool      // the chunk begins with pictures that have been played
 	at       time.Time // when the hub got it
 }
 
@@ -66,6 +67,7 @@ type Hub struct {
 	bytes   int                    // in events
 	status  Status
 	chooser mixer.Chooser // for its figures. Each segmentCache has one of its own.
+	finders [chunk.Pictures]overlapFinder
 	closed  bool
 	changed chan struct{} // closed at the next event; nil while nobody waits
 }
@@ -211,6 +213,7 @@ func (h *Hub) add(e event) {
 		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
 	case e.kind == record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
+		e.overlaps = h.finders[e.picture].overlaps(e.chunk)
 	}
 	e.passTo(&h.chooser)
 	if h.newest.next[e.picture] == 0 {

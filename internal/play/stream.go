@@ -79,7 +79,7 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 	}
 	for h.wait(r.Context(), at) == nil {
 		e, ok := h.read(&at)
-		if ok && send(e) != nil {
+		if ok && send(e.whole()) != nil {
 			return
 		}
 	}

@@ -1,14 +1,12 @@
 package chain
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
 )
 
 // picturesFrom returns a chunk that has the source's pictures from one to before another. There are ten a second.
@@ -32,16 +30,4 @@ func TestAViewerDropsTheRestOfASecondThatTheOtherOriginCutInTwo(t *testing.T) {
 			t.Errorf("after pictures 10 to 19, those from %d to %d are dropped: %v", c.from, c.to-1, got)
 		}
 	}
-}
-
-func TestAViewerRepeatsNoPictureFromAKeyframeWithinItsLastSecond(t *testing.T) {
-	var played Played
-	played.Add(picturesFrom(chunk.Number(1, 22), 10, 20))
-	next := picturesFrom(chunk.Number(2, 23), 18, 28)
-	next.Flags = chunk.Keyframe
-	var seen error
-	if !played.Covers(next, 0) {
-		seen = errors.New("it plays pictures 18 and 19 again")
-	}
-	knownbug.Open(t, "If two origins have cut the stream at different pictures, a gateway and /played can have part of a second again at a takeover.", seen)
 }

@@ -49,6 +49,15 @@ func (c Content) BeginsWithin(pictures []Frame) int {
 	return at
 }
 
+// Overlaps reports whether another origin's chunk has some of the pictures of the one before it.
+func (c Content) Overlaps(before Content) bool {
+	rest, continues := c.Beyond(before.Follows.After(before.Video...))
+	if continues {
+		return len(rest.Video) < len(c.Video)
+	}
+	return c.BeginsWithin(before.Video) > 0
+}
+
 // WithFollows appends Content.Follows to the result of WithCounts, unless it is zero.
 func WithFollows(head []byte, follows Lineage) []byte {
 	if follows == 0 {

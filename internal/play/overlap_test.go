@@ -1,0 +1,51 @@
+package play
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+// cutApart returns the first origin's last chunk, which runs on past a keyframe, and the backup's first two. They begin at that keyframe.
+func cutApart(t *testing.T) []*chunk.Chunk {
+	var overrun []media.Frame
+	taken := second(t, 2, true, func(c *media.Content) { overrun = c.Video[:3] })
+	return []*chunk.Chunk{
+		chunkOf(chunk.Number(1, 11), second(t, 1, true, func(c *media.Content) { c.Video = append(c.Video, overrun...) })),
+		chunkOf(chunk.Number(2, 12), taken),
+		chunkOf(chunk.Number(2, 13), second(t, 3, true)),
+	}
+}
+
+func TestPlayedRepeatsNoPictureAtATakeover(t *testing.T) {
+	s, chunks := serve(t), cutApart(t)
+	resp := s.open("/played")
+	for _, c := range chunks {
+		s.Chunk(c)
+	}
+	s.Close()
+	got, _ := io.ReadAll(resp.Body)
+	for i, record := range []string{`"chunk","seq":%d,`, `"gap","from":%d,`, `"chunk","seq":%d,`} {
+		if want := fmt.Appendf(nil, record, chunks[i].Seq); !bytes.Contains(got, want) {
+			t.Errorf("it lacks %s", want)
+		}
+	}
+}
+
+func TestAGatewayRepeatsNoPictureAtATakeover(t *testing.T) {
+	chunks := cutApart(t)
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		for _, c := range chunks {
+			h.Chunk(c)
+		}
+		synctest.Wait()
+		if files := g.current.Load().files; len(files) != 2 || files[1].seq != chunks[2].Seq {
+			t.Errorf("it has %d segments", len(files))
+		}
+	})
+}
