@@ -51,7 +51,9 @@ func newArchiveExport() *cobra.Command {
 				} else if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
-				doubt := p.reportNotes(notes, orderChosen)
+				p.doubts.Kept, _, _ = want.cut(p.doubts.Kept)
+				p.doubts.LeftOut, _, _ = want.cut(p.doubts.LeftOut)
+				doubt := p.reportNotes(append(notes, p.doubts.Notes()...), orderChosen)
 				return cmp.Or(p.export(out, first, last), doubt)
 			})
 		},

@@ -10,11 +10,13 @@ import (
 )
 
 var noteTexts = map[chain.Kind]string{
-	chain.Fork:      "two origins had different pictures at once. The file has these, and then the other origin's",
-	chain.Repeat:    "their pictures come twice. A recording was played again, or two origins that never met had different clocks",
-	chain.Unordered: "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
-	chain.Unaired:   "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
-	chain.Rivals:    "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
+	chain.Fork:        "two origins had different pictures at once. The file has these, and then the other origin's",
+	chain.Repeat:      "their pictures come twice. A recording was played again, or two origins that never met had different clocks",
+	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
+	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
+	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
+	chain.MaybeOffAir: "kept, because by their dates they were on air. But their origin had not heard of an end, and it is unknown how the two origins' clocks compared",
+	chain.MaybeOnAir:  "left out, because by their dates they were off air. But it is unknown how the two origins' clocks compared. 'umbra archive get LINK stream' fetches them",
 }
 
 // parseOrder reads --order. It reports whether the user has chosen one.
@@ -38,7 +40,9 @@ func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error)
 			continue
 		case n.Kind == chain.Unordered:
 			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
-		case n.Kind == chain.Rivals:
+		case n.Kind == chain.MaybeOffAir:
+			doubt = errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it")
+		case n.Kind == chain.Rivals || n.Kind == chain.MaybeOnAir:
 			doubt = errors.New("the file was written, but lacks chunks that may have been on air")
 		}
 		event := map[string]any{"event": n.Kind, "from": n.From, "to": n.To, "chunks": n.To - n.From + 1}

@@ -102,6 +102,8 @@ type picked struct {
 	records catalogue.Records
 	// withdrawn are the items that would have been picked but for those decisions.
 	withdrawn []catalogue.Item
+	// doubts are the chunks that may or may not have been on air.
+	doubts client.Doubts
 	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
 }
@@ -150,6 +152,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			}
 		}
 		p.items, p.withdrawn, p.records = append(p.items, found.Items...), append(p.withdrawn, found.Withdrawn...), found.Records
+		p.doubts = found.Doubts
 		coverage := found.Coverage
 		if i > 0 {
 			coverage = coverage.Within(p.coverage)

@@ -35,31 +35,32 @@ type coveredList struct {
 	coverage catalogue.Coverage
 	short    bool
 	began    time.Time
+	doubts   client.Doubts
 }
 
 // get keeps a list that was slow to fetch for longer, since a replay needs it several times before it plays.
 // Unlike a view, it is used only for the show, which just grows, and its report says as of when it is complete.
-func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
+func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) (coveredList, catalogue.CoverageReport, error) {
 	asked := time.Now()
 	l.forgetIf(func(kept coveredList) bool { return len(kept.items) == 0 && kept.lapsedBy(asked) }) // a page must tell "no show yet" from "unknown"
 	list, err := l.recent.get(life+time.Duration(l.extra.Load()), func() (coveredList, error) {
 		started := time.Now()
-		items, coverage, err := client.ListCovered(ctx, archive.Fetcher.Index, l.filter)
+		found, err := client.Select(ctx, archive.Fetcher.Index, l.filter, nil)
 		extra := time.Since(started)
 		if err == nil {
 			extra *= 5 // one that may be short is asked for again sooner
 		}
 		l.extra.Store(int64(extra))
 		short := errors.Is(err, client.ErrMayBeShort)
-		if short && len(items) > 0 {
+		if short && len(found.Items) > 0 {
 			err = ctx.Err()
 		}
-		return coveredList{items, coverage, short, started}, err
+		return coveredList{found.Items, found.Coverage, short, started, found.Doubts}, err
 	})
 	if list.lapsedBy(asked) {
 		list.coverage.Current = false
 	}
-	return list.items, list.coverage.Report(list.short), err
+	return list, list.coverage.Report(list.short), err
 }
 
 // lapsedBy reports whether the list was current, and the show may have grown between its search and a later time.
@@ -236,7 +237,7 @@ func (s *browser) matchingChunks(r *http.Request, archive httpSource, life time.
 		return nil, report, err
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
-	for _, it := range all {
+	for _, it := range all.items {
 		if matcher.Matches(it) {
 			chunks = append(chunks, it)
 		}

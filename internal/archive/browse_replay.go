@@ -37,8 +37,8 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 		return shownSpan{}, err
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
-	show, notes := showFor(r, all)
-	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, notes: notes}
+	show, notes := showFor(r, all.items)
+	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, notes: append(notes, all.doubts.Notes()...)}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
 	}

@@ -60,13 +60,13 @@ func (r *Records) Settings() (settings []Setting) {
 }
 
 // OffAir returns the times for which the operator has ended the broadcast, and what origins signed before they heard of them.
-func (r *Records) OffAir() (offair.Stretches, []offair.Missed) {
+func (r *Records) OffAir() (offair.Stretches, []offair.Report) {
 	var decided []decision.Decision
 	for _, s := range r.Settings() {
 		decided = append(decided, s.Decided())
 	}
 	set := decision.Set{}.Merge(decided...)
-	return set.OffAir(), set.Missed()
+	return set.OffAir(), set.ReportsOf(set.OffAir())
 }
 
 // Settings is that of the catalogue's Records.

@@ -15,28 +15,71 @@ import (
 // withoutOffAir leaves out the chunks that were made off air. An origin that is cut off deposits those before it can hear
 // of the end, and an entry cannot be taken back. It names them once it has heard. In case it never does, the chunks from that
 // time are left out too if nobody saw them, or if their record shows that they were signed without word of the end. The items must be in order.
-func withoutOffAir(items []catalogue.Item, decided offair.Stretches, missed []offair.Missed) []catalogue.Item {
+func withoutOffAir(items []catalogue.Item, decided offair.Stretches, reports []offair.Report) (_ []catalogue.Item, doubts Doubts) {
 	if len(decided) == 0 {
-		return items
+		return items, doubts
 	}
-	stretches, clocks := stretchesByClock(items, decided), chain.ClocksOf(chunksAmong(items))
+	chunks := chunksAmong(items)
+	ends := knownEnds{decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks)}
 	var before chain.Place
-	return slices.DeleteFunc(items, func(it catalogue.Item) bool {
+	items = slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
 			return false
 		}
 		at := it.Place()
-		clock, _ := strconv.ParseUint(at.Run, 16, 64)
-		named := slices.ContainsFunc(missed, func(m offair.Missed) bool { return m.Has(clock, at.Moment) })
 		length := lengthAfter(before, at)
 		before = at
-		// An origin that is told of the end drops the chunk in which it falls.
-		untold := slices.ContainsFunc(missed, func(m offair.Missed) bool {
-			return m.IsUntold() && chunk.SameOrigin(at.Seq, m.Last) && madeUnaware(at, length, m.Stretch, clocks)
-		})
-		unaware := slices.ContainsFunc(decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, clocks) })
-		return named || untold || unaware || at.Unseen && stretches[at.Run].Touch(at.Time, time.Second)
+		if ends.surelyTouch(at, length) {
+			return true
+		}
+		inDoubt, seemsOff := ends.mayTouch(at, length)
+		if seemsOff {
+			doubts.LeftOut = append(doubts.LeftOut, it)
+		} else if inDoubt {
+			doubts.Kept = append(doubts.Kept, it)
+		}
+		return seemsOff
 	})
+	return items, doubts
+}
+
+// knownEnds is what the log of decisions and the chunks' records say of the times off air.
+type knownEnds struct {
+	decided offair.Stretches
+	reports []offair.Report
+	byClock map[string]offair.Stretches
+	loose   []looseEnd
+	clocks  chain.Clocks
+}
+
+// surelyTouch reports whether a chunk is known to be from off air.
+func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
+	reported := slices.ContainsFunc(e.reports, func(r offair.Report) bool {
+		if r.IsUntold() || r.Assumed { // an origin that is told of the end drops the chunk in which it falls
+			return chunk.SameOrigin(at.Seq, r.Last) && madeUnaware(at, length, r.End, e.clocks)
+		}
+		return r.Has(at.Clock(), at.Moment)
+	})
+	unaware := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, e.clocks) })
+	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
+		return off.Touches(at.Time, time.Second) && !followsReopening(at, off)
+	})
+	return reported || unaware || unseen
+}
+
+// mayTouch is looseEnd.judge for all of them.
+func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, seemsOff bool) {
+	for i := range e.loose {
+		doubted, off := e.loose[i].judge(at, length, e.clocks)
+		inDoubt, seemsOff = inDoubt || doubted, seemsOff || off
+	}
+	return inDoubt, seemsOff
+}
+
+// followsReopening reports whether a chunk's record shows that the stretch was over when it was made. The log may have lost that decision.
+func followsReopening(at chain.Place, off offair.Stretch) bool {
+	known := chain.RecordOf(at.Link).KnownEnd
+	return off.From < known && known <= at.Time
 }
 
 // lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +10,8 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
-	"umbra/lab/knownbug"
 )
 
 func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
@@ -100,15 +99,57 @@ func TestListsLeaveOutTheChunkInWhichAnEndFellAtAnOriginThatWasNotTold(t *testin
 	}
 }
 
-func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
-	got, err := listOffAir(t, nil, decision.Set{}.WithEndOn(9, showSecond(3603), true), catalogue.Filter{})
-	if err != nil {
-		t.Fatal(err)
+// The first origin has signed seconds 20 to 24 on clock 8. The backup has ended the show on clock 9, and could not tell it.
+func TestListsNameWhatMayBeFromOffAirIfTwoClocksNeverMet(t *testing.T) {
+	untold := func(second, before uint64) decision.Set {
+		set := decision.Set{}.WithEndOn(9, showSecond(second), true)
+		end := set.OffAir()[0]
+		return set.WithReport(end.From, offair.Report{Missed: offair.Missed{Stretch: end}, End: end, Before: before})
 	}
-	if len(got) > 2 {
-		err = fmt.Errorf("it lists %v", got)
+	placed := func(assumed bool) decision.Set {
+		set := untold(3623, 0)
+		end := set.OffAir()[0]
+		return set.WithReport(end.From, offair.Report{Missed: offair.Missed{Stretch: end.On(8, -time.Hour), Last: 24}, End: end, Assumed: assumed})
 	}
-	knownbug.Open(t, "Video from off air can stay in the replay if the origin that ended the show fails before the two have compared clocks, and then stays off or loses its disk, or the other restarts before it is back.", err)
+	kept := func(from, to uint64) chain.Note { return chain.Note{Kind: chain.MaybeOffAir, From: from, To: to} }
+	leftOut := func(from, to uint64) chain.Note { return chain.Note{Kind: chain.MaybeOnAir, From: from, To: to} }
+	backups := chunk.Number(2, 22)
+	for name, c := range map[string]struct {
+		decided decision.Set
+		record  chain.Record
+		more    []uint64
+		listed  int
+		notes   []chain.Note
+	}{
+		"the clocks agree":                 {decided: untold(22, 0), listed: 2, notes: []chain.Note{kept(20, 21), leftOut(22, 24)}},
+		"they may be an hour apart":        {decided: untold(3622, 0), listed: 5, notes: []chain.Note{kept(20, 24)}},
+		"viewers had shown it the chunks":  {decided: untold(22, 25), listed: 5},
+		"it had been on air after some":    {decided: untold(3622, 0), more: []uint64{backups}, listed: 6, notes: []chain.Note{kept(23, 24)}},
+		"they met later":                   {decided: placed(false), listed: 3},
+		"they met after a restart":         {decided: placed(true), listed: 3, notes: []chain.Note{kept(20, 22), leftOut(23, 24)}},
+		"a record shows that one was set":  {decided: placed(true), record: chain.Record{Met: []chain.Meeting{{Run: 9}}}, listed: 5},
+		"one origin restarted, then ended": {decided: decision.Set{}.WithEndOn(9, showSecond(22), true), listed: 5},
+	} {
+		var watched signedEntries
+		for _, seq := range append([]uint64{20, 21, 22, 23, 24}, c.more...) {
+			e := chunkDeposit(8, seq, uint64(chunk.PlaceOf(seq)))
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: c.record.Link()}
+			watched = append(watched, e)
+		}
+		got, err := selectOffAir(t, watched, c.decided, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got.Items) != c.listed || !slices.Equal(got.Doubts.Notes(), c.notes) {
+			t.Errorf("if %s, it lists %d chunks with the notes %v (%v)", name, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
+func TestListsKeepWhatWasSignedAfterAReopeningThatTheLogLacks(t *testing.T) {
+	reopened := chunkDeposit(7, 21, 21)
+	reopened.Files[0].Facts.Link = chain.Record{KnownEnd: showSecond(20)}.Link()
+	got, err := listOffAir(t, signedEntries{reopened}, decision.Set{}.WithEndOn(7, showSecond(8), true), catalogue.Filter{From: int64(showSecond(8))})
+	if err != nil || len(got) != 1 {
+		t.Errorf("it lists %v (%v)", got, err)
+	}
 }
 
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
@@ -119,8 +160,8 @@ func chunkDeposit(run, seq, at uint64) *catalogue.Entry {
 	return &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}
 }
 
-// listOffAir adds chunks 1 to 7 and the decisions to an archive, and returns the numbers that are listed.
-func listOffAir(t *testing.T, archive signedEntries, decided decision.Set, filter catalogue.Filter) ([]uint64, error) {
+// selectOffAir adds chunks 1 to 7 and the decisions to an archive, and searches it.
+func selectOffAir(t *testing.T, archive signedEntries, decided decision.Set, filter catalogue.Filter) (Selection, error) {
 	for seq := uint64(1); seq <= 7; seq++ {
 		archive = append(archive, chunkDeposit(7, seq, seq))
 	}
@@ -131,9 +172,14 @@ func listOffAir(t *testing.T, archive signedEntries, decided decision.Set, filte
 		}
 		archive = append(archive, catalogue.Record(record))
 	}
-	items, err := List(t.Context(), archive, filter)
+	return Select(t.Context(), archive, filter, nil)
+}
+
+// listOffAir returns the numbers that selectOffAir lists.
+func listOffAir(t *testing.T, archive signedEntries, decided decision.Set, filter catalogue.Filter) ([]uint64, error) {
+	found, err := selectOffAir(t, archive, decided, filter)
 	var got []uint64
-	for _, it := range items {
+	for _, it := range found.Items {
 		got = append(got, it.Seq)
 	}
 	return got, err

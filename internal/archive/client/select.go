@@ -21,6 +21,8 @@ type Selection struct {
 	// Withdrawn are the items that would match if the operator had not withdrawn them.
 	Withdrawn []catalogue.Item
 	Records   catalogue.Records
+	// Doubts may also have chunks that do not match.
+	Doubts Doubts
 }
 
 // Select searches the archive, and returns what it found also with ErrMayBeShort.
@@ -66,8 +68,8 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	catalogue.MarkVersions(all)
 	correctDates(all)
 	if len(filter.Wanted) == 0 {
-		decided, missed := s.Records.OffAir()
-		all = withoutOffAir(all, decided, missed)
+		decided, reports := s.Records.OffAir()
+		all, s.Doubts = withoutOffAir(all, decided, reports)
 	}
 	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	for i, it := range s.Items {

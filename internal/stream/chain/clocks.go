@@ -3,7 +3,6 @@ package chain
 import (
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -74,10 +73,7 @@ func (cs Clocks) Ahead(p Place, of uint64) (ahead time.Duration, known bool) {
 	return own.ahead - other.ahead, own.root == other.root
 }
 
-func (cs Clocks) of(p Place) *clock {
-	run, _ := strconv.ParseUint(p.Run, 16, 64)
-	return cs.named(run)
-}
+func (cs Clocks) of(p Place) *clock { return cs.named(p.Clock()) }
 
 func (cs Clocks) named(run uint64) *clock {
 	if cs[run] == nil {

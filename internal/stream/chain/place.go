@@ -25,6 +25,12 @@ type Placed interface{ Place() Place }
 // Name is the chunk's name in the catalogue.
 func (p Place) Name() string { return strconv.FormatUint(p.Seq, 10) + "-" + p.Run }
 
+// Clock returns the chunk.Header.Run.
+func (p Place) Clock() uint64 {
+	run, _ := strconv.ParseUint(p.Run, 16, 64)
+	return run
+}
+
 // Follows reports whether the chunk is the next one of last's run.
 func (p Place) Follows(last Place) bool { return p.Seq == last.Seq+1 && p.Run == last.Run }
 

@@ -22,6 +22,11 @@ const (
 	Unaired Kind = "unaired"
 	// Rivals is for chunks that are left out because another run has used their numbers.
 	Rivals Kind = "rivals"
+	// MaybeOffAir is for chunks whose origin had not heard of an end, and whose clock was never compared for sure with the one that dated it.
+	// By their dates they were on air, so they are kept.
+	MaybeOffAir Kind = "maybe-off-air"
+	// MaybeOnAir is for such chunks that were off air by their dates. They are left out.
+	MaybeOnAir Kind = "maybe-on-air"
 )
 
 // A Note names chunks for which the records do not give one plain show.
@@ -39,6 +44,15 @@ func (ns *notes) add(kind Kind, seq uint64) {
 		return
 	}
 	*ns = append(*ns, Note{kind, seq, seq})
+}
+
+// NotesOn returns notes of one kind that name the given chunks.
+func NotesOn[C Placed](kind Kind, chunks []C) []Note {
+	var ns notes
+	for _, c := range chunks {
+		ns.add(kind, c.Place().Seq)
+	}
+	return ns
 }
 
 // Order says what decides between runs that have not met.

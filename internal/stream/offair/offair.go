@@ -31,6 +31,14 @@ func (s Stretch) Touches(made unit.Instant, span time.Duration) bool {
 	return s.From < s.To && made.Add(span) > s.From && made < s.To
 }
 
+// InSmallPicture returns the stretch in which small chunks may have sound of it.
+func (s Stretch) InSmallPicture() Stretch {
+	if s.From < s.To && s.To != unit.Never {
+		s.To = s.To.Add(time.Second)
+	}
+	return s
+}
+
 // Stretches are in any order, and may overlap.
 type Stretches []Stretch
 
@@ -53,3 +61,22 @@ func (m Missed) Has(clock uint64, at chunk.Moment) bool {
 
 // IsUntold reports whether it names no chunks, but only an origin that could not be told.
 func (m Missed) IsUntold() bool { return chunk.PlaceOf(m.Last) == 0 }
+
+// InSmallPicture returns the small chunks that may have something of those. Each begins with the last sound of the second before it.
+func (m Missed) InSmallPicture() Missed {
+	if m.Last != 0 {
+		m.Stretch, m.Last = m.Stretch.InSmallPicture(), m.Last+1
+	}
+	return m
+}
+
+// Report is all that the log of decisions says of one Missed.
+type Report struct {
+	Missed
+	// End is the stretch as it was decided.
+	End Stretch
+	// Assumed says that the two clocks were compared across a restart. The dates are wrong if that computer's clock was set meanwhile.
+	Assumed bool
+	// Before is for an origin that could not be told. Its chunks with lower numbers had been signed by the time of the end.
+	Before uint64
+}

@@ -38,8 +38,12 @@ func (o *shownOffAir) noteBeforeJoining(run uint64, at unit.Instant) {
 
 // touches reports whether another epoch on the same clock made the chunk then, or before an end that still stands.
 // The one that ended has judged its own chunks, and knows more of their source.
-func (o *shownOffAir) touches(c *chunk.Chunk) bool {
-	return c.Run == o.run && chunk.EpochOf(c.Seq) != o.epoch && (o.Touches(c.Time, 2*midChunk) || !o.over && c.Time < o.To)
+func (o *shownOffAir) touches(c *chunk.Chunk, small bool) bool {
+	off := o.Stretch
+	if small {
+		off = off.InSmallPicture()
+	}
+	return c.Run == o.run && chunk.EpochOf(c.Seq) != o.epoch && (off.Touches(c.Time, 2*midChunk) || !o.over && c.Time < o.To)
 }
 
 // outdates reports whether another epoch signed a slice before it could have heard of an end that still stands. Such a slice shows no reopening.
@@ -49,21 +53,29 @@ func (o *shownOffAir) outdates(s *chunk.Slice) bool {
 
 // knowsOffAir reports whether the player, or that of the other picture, has heard that a chunk was made while the broadcast was ended.
 func (p *Player) knowsOffAir(c *chunk.Chunk) bool {
-	if p.offAir.touches(c) || p.refused.Has(c.Run, c.Moment()) {
+	if p.offAir.touches(c, p.small) || p.own(p.refused).Has(c.Run, c.Moment()) {
 		return true
 	}
 	if p.other == nil {
 		return false
 	}
 	onlyGuessed := p.other.offAir.epoch == 0 && p.Admitted() // see noteBeforeJoining
-	return !onlyGuessed && p.other.offAir.touches(c) || p.other.refused.Has(c.Run, c.Moment())
+	return !onlyGuessed && p.other.offAir.touches(c, p.small) || p.own(p.other.refused).Has(c.Run, c.Moment())
+}
+
+// own returns which chunks of the player's picture have something of the given full ones.
+func (p *Player) own(full offair.Missed) offair.Missed {
+	if p.small {
+		return full.InSmallPicture()
+	}
+	return full
 }
 
 // Refuse takes the chunks that a bulletin with the given date names as made off air. One that names none changes nothing.
 func (p *Player) Refuse(missed offair.Missed, signed unit.Instant) {
 	if missed.Last != 0 && missed != p.refused {
 		p.refused = missed
-		p.Store.Withhold(missed, signed)
+		p.Store.Withhold(p.own(missed), signed)
 	}
 }
 

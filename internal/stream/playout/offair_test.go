@@ -73,3 +73,30 @@ func TestAReopeningThatOnePictureHearsOfCountsForBoth(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerPlaysNoSmallChunkThatBeginsWithSoundFromOffAir(t *testing.T) {
+	for _, told := range []chunk.Picture{chunk.Full, chunk.Small} {
+		o := origin{1, 10, 0}
+		full, small := newViewer(0).ask(o), newViewer(0).ask(o)
+		small.StandInFor(small.now(), &full.Player)
+		small.until(1.1).get(o.chunk(0)...)
+		missed := offair.Missed{Stretch: offair.Stretch{From: o.chunk(1)[0].Time, To: o.chunk(2)[0].Time, Clock: 1}, Last: 11}
+		map[chunk.Picture]*viewer{chunk.Full: full, chunk.Small: small}[told].Refuse(missed, o.clock(small.at))
+		small.until(4.1).get(o.chunk(1)...).get(o.chunk(2)...).get(o.chunk(3)...)
+		if small.Chunks != 2 || small.Played != 13 {
+			t.Errorf("told in picture %v, it shows %v", told, small.output)
+		}
+	}
+}
+
+func TestAJoinerDoesNotStartOnARunThatStoppedBeforeItToldTheTime(t *testing.T) {
+	dead, next := origin{1, uint32(chunk.Number(1, 10)), 0}, origin{2, uint32(chunk.Number(3, 10)), 0}
+	v := newViewer(0)
+	v.until(1.1).get(dead.chunk(0)...).until(2).ask(next).until(2.5)
+	if v.State() != Joining {
+		t.Errorf("before the new run's first chunk, it shows %v", v.output)
+	}
+	if v.until(3.1).get(next.chunk(2)...).State() != Live {
+		t.Errorf("it shows %v", v.output)
+	}
+}

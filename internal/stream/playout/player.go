@@ -57,6 +57,7 @@ type Player struct {
 	heardLast bool // that came after the other picture's
 	offAir    shownOffAir
 	refused   offair.Missed
+	small     bool         // it plays the small picture
 	other     *Player      // the same viewer's in the other picture, or nil
 	resumeAt  unit.Instant // unless it is zero, the first chunk is to be the first that was signed after it
 	notes     *chunk.Slice
@@ -145,7 +146,7 @@ func (p *Player) WantFrom(now unit.Instant) unit.Instant {
 // StandInFor ties a player of the small picture to that of the full one. Until it has played, it asks
 // for the seconds from where that has stopped, as far as they can still be played in time.
 func (p *Player) StandInFor(now unit.Instant, full *Player) {
-	p.other, full.other, p.resumeAt = full, p, 0
+	p.other, full.other, p.resumeAt, p.small = full, p, 0, true
 	p.shareEnding(now, full)
 	if origin := full.Clock.Now(now); origin != 0 && full.Admitted() && !p.Admitted() && full.run == full.Clock.Run {
 		// A small chunk is signed only after its full one has ended.
@@ -281,6 +282,9 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	// Two runs are never joined without a gap, even if their numbers happen to line up.
 	if seq <= p.Played || seq == p.Played+1 && p.Admitted() && last.Run != p.run {
 		return
+	}
+	if !p.Admitted() && !p.Clock.stream.set {
+		return // its run has stopped before it told the time, so nobody can say whether it is live
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
 	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.knowsOffAir(c) {

@@ -73,8 +73,8 @@ func (m *Mirror) Follow(now unit.Instant, full chunk.SliceHeader) {
 	}
 }
 
-// Refuse names chunks that were made off air. No more of them is signed.
-func (m *Mirror) Refuse(missed offair.Missed) { m.refused = missed }
+// Refuse names full chunks that were made off air. No more of them is signed.
+func (m *Mirror) Refuse(missed offair.Missed) { m.refused = missed.InSmallPicture() }
 
 // dropRefused gives up the first waiting chunks while they are refused. One that has been begun never gets its last slice.
 func (m *Mirror) dropRefused() {

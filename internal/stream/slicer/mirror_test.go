@@ -115,9 +115,10 @@ func TestAMirrorFinishesNoChunkOnceThatIsKnownToBeFromOffAir(t *testing.T) {
 	r.pass(500*time.Millisecond, 8, 0) // chunk 6 has been begun
 	r.Refuse(offair.Missed{Stretch: offair.Stretch{From: unit.Instant(6 * time.Second), To: unit.Instant(8 * time.Second), Clock: 9}, Last: 7})
 	r.add(7) // it was still in the encoder
-	r.add(8)
-	r.pass(3*time.Second, 9, 0)
-	r.expect(t, "5", "8")
+	r.add(8) // it begins with the last sound of 7
+	r.add(9)
+	r.pass(3*time.Second, 10, 0)
+	r.expect(t, "5", "9")
 }
 
 func TestAMirrorEndsAfterItsLastChunkOrSoonWithoutIt(t *testing.T) {

@@ -42,7 +42,7 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 
 // recallOffAir repeats at a start the times off air that an earlier process may have heard of late. Chunks of them may still be on its disk.
 func (b *Broadcaster) recallOffAir() {
-	if !b.cfg.Backup && b.cfg.Seen == 0 && len(b.cfg.Origins) < 2 && len(b.cfg.Decisions.Missed()) == 0 {
+	if !b.mayHavePartner() && len(b.cfg.Decisions.Missed()) == 0 {
 		return
 	}
 	stretches := b.cfg.Decisions.OffAir()

@@ -74,7 +74,7 @@ func (b *Broadcaster) learnClock(set decision.Set, clock uint64) {
 	}
 	for _, c := range set.ComparedWith(clock) {
 		if lead, known := b.lead(c.Clock); known {
-			b.late.leads[clock] = lead - c.Ahead
+			b.late.assumed[clock] = lead - c.Ahead
 			return
 		}
 	}

@@ -89,7 +89,9 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e.until, e.untold = 0, true
 	clock := b.clockOfEnd()
 	b.saveClockOfEnd(clock)
-	b.adopt(b.cfg.Decisions.WithEndOn(clock, max(b.wake(local), e.at+1), ended))
+	now := b.wake(local)
+	b.late.beforeEnd = b.othersProgress()
+	b.adopt(b.withUntold(now, b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)))
 }
 
 // EndUntold reports whether the last end or reopening was made here, and the other origin has not confirmed it.

@@ -18,10 +18,13 @@ import (
 // lateWord is what the node needs for that.
 type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
-	leads     map[uint64]time.Duration
+	leads map[uint64]time.Duration
+	// assumed has the same for clocks that the other origin has compared across a restart.
+	assumed   map[uint64]time.Duration
 	released  []release // by this process, the latest last
 	unplaced  []unplacedEnd
 	untoldEnd unit.Instant // the last end of which the other origin could not be told
+	beforeEnd uint64       // othersProgress at the last end that was made here
 	startedAt unit.Instant // in the machine's time
 }
 
@@ -78,7 +81,16 @@ func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
 	if i := slices.IndexFunc(b.cfg.SignedClocks, func(c SignedClock) bool { return c.Run == clock }); !known && i >= 0 {
 		return b.cfg.SignedClocks[i].Lead, true
 	}
+	if !known {
+		lead, known = b.late.assumed[clock]
+	}
 	return lead, known && clock != 0
+}
+
+// hasMet reports whether a clock's lead is sure, because it rests on no comparison across a restart.
+func (b *Broadcaster) hasMet(clock uint64) bool {
+	_, met := b.late.leads[clock]
+	return met || clock == b.clock.run
 }
 
 // clockOfEnd returns the clock by which to date an end or a reopening. That of an end which stands serves if it has the node's time.
@@ -131,35 +143,65 @@ func (b *Broadcaster) newlyOffAir(merged decision.Set) offair.Stretches {
 
 // withMissed adds to a set which of this origin's chunks may be from a stretch, of those that it had released when it heard of that.
 func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch, released []release) decision.Set {
+	report := func(dated offair.Stretch, last uint64) {
+		assumed := dated.Clock != off.Clock && !(b.hasMet(off.Clock) && b.hasMet(dated.Clock))
+		set = set.WithReport(now, offair.Report{Missed: offair.Missed{Stretch: dated, Last: last}, End: off, Assumed: assumed})
+	}
 	for _, last := range released {
-		if dated := b.onClock(off, last.clock); dated.Clock != 0 && last.until > dated.From {
-			set = set.WithMissed(now, off, dated, last.seq)
+		// Readers may have no other comparison of the two clocks, so they need one even if it names no chunk.
+		if dated := b.onClock(off, last.clock); dated.Clock != 0 && (last.until > dated.From || dated.Clock != off.Clock) {
+			report(dated, last.seq)
 		}
 	}
 	lead, _ := b.lead(off.Clock)
 	for _, earlier := range b.cfg.SignedClocks {
 		dated := b.onClock(off, earlier.Run)
 		if dated.Clock != 0 && earlier.Last != 0 && off.From < b.late.startedAt.Add(lead) {
-			set = set.WithMissed(now, off, dated, earlier.Last)
+			report(dated, earlier.Last)
 		}
 	}
 	return set
 }
 
-// noteUntold records that an end which was made here has not reached the other origin. That one may never hear of it, and so never name its chunks.
-func (b *Broadcaster) noteUntold(now unit.Instant) {
-	set := b.cfg.Decisions
-	if !b.ending.untold || b.partner.present(now) || b.late.untoldEnd == b.record.KnownEnd {
-		return
+// withUntold adds to a set that an end which was made here has not reached the other origin. That one may never hear of it, and so never name its chunks.
+func (b *Broadcaster) withUntold(now unit.Instant, set decision.Set) decision.Set {
+	end := set.Get(decision.End).At
+	if !b.ending.untold || !b.mayHavePartner() || b.partner.present(now) || b.late.untoldEnd == end {
+		return set
 	}
-	b.late.untoldEnd = b.record.KnownEnd
-	othersEpoch := uint32(2)
+	b.late.untoldEnd = end
+	stretches := set.OffAir()
+	if len(stretches) == 0 || stretches[0].To != unit.Never {
+		return set
+	}
+	return set.WithReport(now, offair.Report{Missed: offair.Missed{Stretch: stretches[0], Last: b.othersNumber()}, End: stretches[0], Before: b.late.beforeEnd})
+}
+
+// mayHavePartner reports whether anything points to a second origin.
+func (b *Broadcaster) mayHavePartner() bool {
+	return b.partner.paired() || b.cfg.Seen != 0 || len(b.cfg.Origins) > 1
+}
+
+// othersNumber returns a number that is like the other origin's, and is no chunk's.
+func (b *Broadcaster) othersNumber() uint64 {
 	if b.cfg.Backup {
-		othersEpoch = 1
+		return chunk.Number(1, 0)
 	}
-	if stretches := set.OffAir(); len(stretches) > 0 && stretches[0].To == unit.Never {
-		b.adopt(set.WithMissed(now, stretches[0], stretches[0], chunk.Number(othersEpoch, 0)))
+	return chunk.Number(2, 0)
+}
+
+// othersProgress returns a number below which the other origin will sign no more chunks.
+func (b *Broadcaster) othersProgress() (seq uint64) {
+	last := &b.partner.last
+	if last.Epoch > 0 && last.Duty == wire.StandingBy {
+		seq = chunk.Number(last.Epoch, chunk.Places-1)
 	}
+	for _, known := range []uint64{last.Seq, lackedAfter(b.evidence.newest)} {
+		if chunk.SameOrigin(known, b.othersNumber()) {
+			seq = max(seq, known)
+		}
+	}
+	return seq
 }
 
 // tellArchive gives OnOffAir some stretches, and all that origins have missed of those that are new or have just been placed.

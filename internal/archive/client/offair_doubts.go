@@ -1,0 +1,91 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
+)
+
+// Doubts are the chunks of which nobody can know whether they were on air. Their origin had not heard of an end, and their clock was
+// never compared with the one that dated it, or only across a restart. They are sorted by their dates, which is right if the clocks were.
+type Doubts struct{ Kept, LeftOut []catalogue.Item }
+
+// Notes names them.
+func (d Doubts) Notes() []chain.Note {
+	return append(chain.NotesOn(chain.MaybeOffAir, d.Kept), chain.NotesOn(chain.MaybeOnAir, d.LeftOut)...)
+}
+
+// A looseEnd is a stretch that may have no sure place among one origin's chunks.
+type looseEnd struct {
+	offair.Stretch
+	origin  uint64          // a number like that origin's
+	reports []offair.Report // of this stretch, about that origin
+	before  uint64          // its chunks with lower numbers are from before the end
+	// lastOnAir has the last chunk on each clock that the origin which made the end had signed before that.
+	lastOnAir map[string]chain.Place
+}
+
+// looseEnds returns one for each origin that was not told of a stretch, or has only assumed where that lies.
+func looseEnds(chunks []catalogue.Item, reports []offair.Report) (ends []looseEnd) {
+	for _, r := range reports {
+		e := looseEnd{Stretch: r.End, origin: r.Last}
+		isKnown := slices.ContainsFunc(ends, func(known looseEnd) bool { return known.concerns(r) })
+		if isKnown || !r.IsUntold() && !r.Assumed {
+			continue
+		}
+		for _, other := range reports {
+			if e.concerns(other) {
+				e.reports, e.before = append(e.reports, other), max(e.before, other.Before)
+			}
+		}
+		e.lastOnAir = map[string]chain.Place{}
+		for _, it := range chunks {
+			if at := it.Place(); !chunk.SameOrigin(at.Seq, e.origin) && e.unknownTo(at) {
+				e.lastOnAir[at.Run] = at
+			}
+		}
+		ends = append(ends, e)
+	}
+	return ends
+}
+
+func (e *looseEnd) concerns(r offair.Report) bool {
+	return r.End == e.Stretch && chunk.SameOrigin(r.Last, e.origin)
+}
+
+func (e *looseEnd) unknownTo(at chain.Place) bool {
+	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < e.From
+}
+
+// judge reports whether it is unknown if a chunk is from the stretch, and if so, whether it seems to be.
+func (e *looseEnd) judge(at chain.Place, length time.Duration, clocks chain.Clocks) (inDoubt, seemsOff bool) {
+	_, compared := clocks.Ahead(at, e.Clock)
+	if compared || !chunk.SameOrigin(at.Seq, e.origin) || !e.unknownTo(at) || e.comesAfter(at, clocks) {
+		return false, false
+	}
+	dated := e.Stretch
+	for _, r := range e.reports {
+		switch {
+		case r.IsUntold() || r.Clock != at.Clock():
+		case r.Assumed:
+			dated = r.Stretch
+		default:
+			return false, false
+		}
+	}
+	return true, dated.Touches(at.Time, length+time.Nanosecond)
+}
+
+// comesAfter reports whether the end is known to have been made after a chunk.
+func (e *looseEnd) comesAfter(at chain.Place, clocks chain.Clocks) bool {
+	for _, last := range e.lastOnAir {
+		if ahead, compared := clocks.Ahead(at, last.Clock()); compared && at.Time.Add(-ahead) <= last.Time {
+			return true
+		}
+	}
+	return at.Seq < e.before
+}
