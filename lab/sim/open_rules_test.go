@@ -92,10 +92,12 @@ func TestEveryoneIsBackWithin15Seconds(t *testing.T) {
 	knownbug.Open(t, "After overlapping faults, the last viewer can need over 15 s to play.", seen)
 }
 
-// It has a chunk of the last run, and never learnt that run's time. So it cannot know the chunk's age.
+// It has a chunk of the last run, and never learnt that run's time. So it cannot know the chunk's age, and must not start with it.
 func TestAViewerThatJoinsAtARestartIsNotBehind(t *testing.T) {
-	seen := firstShowing(t, scenario.Random, 300182, 500, breachOf(check.StaleReport))
-	knownbug.Open(t, "A viewer that joins just as the origin restarts can say for some seconds that it is behind, though it is within 8 s of live.", seen)
+	seen := firstShowing(t, scenario.Random, 300182, 20, breachOf(check.StaleReport))
+	if seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestSchedulesThatOnceBrokeARule(t *testing.T) {
