@@ -1,6 +1,9 @@
 package archive_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -128,4 +131,16 @@ func TestARestartedOriginDropsWhatItSignedOffAirBeforeItMissedItsViewers(t *test
 	if _, archived := s.event(catalogue.Stream + "/" + catalogue.ChunkName(7, 1)); archived {
 		t.Error("the chunk from off air is archived")
 	}
+}
+
+func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) {
+	s := newSwarm(t, 0)
+	data := noise(1000)
+	s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18}, [][]byte{data}))
+	s.await("it waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 1 })
+	s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: unit.Never, Clock: 7}, Last: 2, Assumed: true})
+	s.await("it is set aside", func() bool {
+		kept, _ := os.ReadFile(filepath.Join(s.origin.cfg.Dir, "archive", "maybe-on-air", catalogue.ChunkName(7, 1)))
+		return bytes.Equal(kept, data) && s.origin.origin.Status().Origin.ChunksWaiting == 0
+	})
 }

@@ -109,7 +109,7 @@ func TestListsNameWhatMayBeFromOffAirIfTwoClocksNeverMet(t *testing.T) {
 	placed := func(assumed bool) decision.Set {
 		set := untold(3623, 0)
 		end := set.OffAir()[0]
-		return set.WithReport(end.From, offair.Report{Missed: offair.Missed{Stretch: end.On(8, -time.Hour), Last: 24}, End: end, Assumed: assumed})
+		return set.WithReport(end.From, offair.Report{Missed: offair.Missed{Stretch: end.On(8, -time.Hour), Last: 24, Assumed: assumed}, End: end})
 	}
 	kept := func(from, to uint64) chain.Note { return chain.Note{Kind: chain.MaybeOffAir, From: from, To: to} }
 	leftOut := func(from, to uint64) chain.Note { return chain.Note{Kind: chain.MaybeOnAir, From: from, To: to} }

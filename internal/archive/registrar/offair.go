@@ -98,15 +98,29 @@ func (item *spooled) span() time.Duration {
 	return time.Second
 }
 
+// maybeOnAirDir has the bytes of chunks that were not archived, though it is only assumed that they are from off air.
+const maybeOnAirDir = "maybe-on-air"
+
+// isOffAir reports whether a chunk must not be archived. It sets the chunk aside if that is not sure.
 func (s *stream) isOffAir(item *spooled) bool {
+	against := s.stretchesWith(item)
+	if len(against) > 0 && !slices.ContainsFunc(against, func(o stretch) bool { return !o.Assumed }) {
+		s.spool.fs.Mkdir(maybeOnAirDir)
+		err := s.spool.fs.Put(maybeOnAirDir+"/"+item.File.Name, item.Data, saveWait)
+		s.Log.Warn("a chunk seems to be from off air, and is set aside", "folder", maybeOnAirDir, "chunk", item.File.Name, "err", err)
+	}
+	return len(against) > 0
+}
+
+func (s *stream) stretchesWith(item *spooled) []stretch {
 	f := &item.File
 	one, _ := rangeOf(f.Name)
 	inherited := slices.ContainsFunc(s.spool.inherited, one.Overlaps)
-	return slices.ContainsFunc(s.feed.offAir.all(), func(o stretch) bool {
+	return slices.DeleteFunc(slices.Clone(s.feed.offAir.all()), func(o stretch) bool {
 		made := unit.Instant(f.Time)
 		sameClock := o.Clock == 0 || f.Name == catalogue.ChunkName(o.Clock, f.Seq)
 		unseen := f.Facts.Unseen && (inherited || f.Seq <= o.newest) && o.Touches(made, item.span())
-		return sameClock && (unseen || o.Has(o.Clock, chunk.Moment{Seq: f.Seq, Time: made}))
+		return !sameClock || !(unseen || o.Has(o.Clock, chunk.Moment{Seq: f.Seq, Time: made}))
 	})
 }
 

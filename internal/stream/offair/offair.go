@@ -52,6 +52,8 @@ func (all Stretches) Touch(made unit.Instant, span time.Duration) bool {
 type Missed struct {
 	Stretch
 	Last uint64
+	// Assumed says that two clocks were compared across a restart. The dates are wrong if that computer's clock was set meanwhile.
+	Assumed bool
 }
 
 // Has reports whether a chunk is one of those, and was made during the stretch.
@@ -75,8 +77,6 @@ type Report struct {
 	Missed
 	// End is the stretch as it was decided.
 	End Stretch
-	// Assumed says that the two clocks were compared across a restart. The dates are wrong if that computer's clock was set meanwhile.
-	Assumed bool
 	// Before is for an origin that could not be told. Its chunks with lower numbers had been signed by the time of the end.
 	Before uint64
 }

@@ -54,7 +54,7 @@ func (s Set) ReportsOf(stretches offair.Stretches) (reports []offair.Report) {
 		var from, ahead unit.Instant
 		var clock uint64
 		numbers, more, _ := strings.Cut(d.Value, " ")
-		r := offair.Report{Assumed: more == assumedWord}
+		r := offair.Report{Missed: offair.Missed{Assumed: more == assumedWord}}
 		fmt.Sscanf(more, beforeFormat, &r.Before) // which most values lack
 		_, err := fmt.Sscanf(numbers, missedFormat, &from, &clock, &ahead, &r.Last)
 		for _, off := range stretches {

@@ -87,6 +87,11 @@ func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
 	return lead, known && clock != 0
 }
 
+// assumes reports whether onClock has gone by a comparison across a restart, or by none.
+func (b *Broadcaster) assumes(off, dated offair.Stretch) bool {
+	return dated.Clock != off.Clock && !(b.hasMet(off.Clock) && b.hasMet(dated.Clock))
+}
+
 // hasMet reports whether a clock's lead is sure, because it rests on no comparison across a restart.
 func (b *Broadcaster) hasMet(clock uint64) bool {
 	_, met := b.late.leads[clock]
@@ -144,8 +149,7 @@ func (b *Broadcaster) newlyOffAir(merged decision.Set) offair.Stretches {
 // withMissed adds to a set which of this origin's chunks may be from a stretch, of those that it had released when it heard of that.
 func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.Stretch, released []release) decision.Set {
 	report := func(dated offair.Stretch, last uint64) {
-		assumed := dated.Clock != off.Clock && !(b.hasMet(off.Clock) && b.hasMet(dated.Clock))
-		set = set.WithReport(now, offair.Report{Missed: offair.Missed{Stretch: dated, Last: last}, End: off, Assumed: assumed})
+		set = set.WithReport(now, offair.Report{Missed: offair.Missed{Stretch: dated, Last: last, Assumed: b.assumes(off, dated)}, End: off})
 	}
 	for _, last := range released {
 		// Readers may have no other comparison of the two clocks, so they need one even if it names no chunk.
@@ -211,12 +215,13 @@ func (b *Broadcaster) tellArchive(stretches, placed offair.Stretches) {
 	}
 	for _, off := range stretches {
 		dated := b.onClock(off, b.signedRun)
+		assumed := b.assumes(off, dated)
 		if dated.From == off.From {
 			dated.Clock = 0 // earlier runs may have had the same time too
 		} else {
 			b.cfg.OnOffAir(offair.Missed{Stretch: off})
 		}
-		b.cfg.OnOffAir(offair.Missed{Stretch: dated})
+		b.cfg.OnOffAir(offair.Missed{Stretch: dated, Assumed: assumed})
 	}
 	earlier := slices.DeleteFunc(slices.Clone(placed), func(off offair.Stretch) bool { return slices.Contains(stretches, off) })
 	for _, missed := range b.cfg.Decisions.MissedOf(slices.Concat(stretches, earlier)) {
