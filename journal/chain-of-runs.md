@@ -140,7 +140,14 @@ These are seeds of `umbra-lab replay --backup` at 6bcf5b6d.
 - A new run that heard of the old counts before its first chunk leapt at every takeover. It now goes on from the other origin's counts first.
 - Markers first moved as soon as the clock was set. After the show's end no chunk carries the correction, so they moved away from their seconds. They now move only while the show is live.
 
+## A source that loops
+
+After a takeover during a loop of 4 to 10 s, viewers were 9 to 12 s late for good, even with one encoder for both origins. The cause was not the encoders' different starts, as first thought.
+The dead origin's last prints stayed in the list, each new round matched them, and the measured skew grew to its bound.
+A second that the source has had within 18 s now measures no skew, and is matched only at about the same date. With loops of 1 to 12 s at every offset, viewers were then 1 s from live.
+Until a loop has come round once, an encoder that started later looks like a later feed, and viewers wait that long at a takeover.
+
 ## What stays unknown
 
-- If two origins cut one stream at different pictures, `/played` and a gateway can have part of a second again, since both pass on whole signed chunks. The new run could trim its first chunk, but only for viewers that have all of the last one.
+- If two origins cut one stream at different pictures, `/played` and a gateway leave out the chunk that overlaps, since both pass on whole signed chunks. A trimmed segment would follow a signed break with no keyframe, so players would skip it anyway.
 - If such runs have no chunk that begins at the same picture, and overlap by more than one chunk, the replay keeps both as a fork.

@@ -76,6 +76,24 @@ With only this change on c068851f, both seeds pass.
 Two other ways were weighed and not built. A meeting in the chunks' records would also decide twins, order and corrections of dates, so a computer that was set between two processes would spoil the whole replay.
 Leaving out every chunk whose date falls into the stretch, on any clock, would drop a whole earlier run once a clock has been set back.
 
+## An end that cannot be placed is named
+
+The cases that were left had one cause: the reader had no sure comparison of two clocks, and answered as if it had. It kept everything if there was none, and believed one that was made across a restart.
+Now such chunks are sorted by their dates, which is right whenever both clocks are, and all of them are named. `export` then exits with 1.
+
+| Option | Why not |
+| --- | --- |
+| Leave out every chunk in doubt | If both origins fail in turn and the show is ended after a restart, the backup's whole part would leave the replay. |
+| Doubt every chunk on a clock that has not met the end's | Each show whose only origin was restarted would exit with 1. |
+
+So doubt needs the word of the origin that ended the show that it could not tell the other, or a comparison that is marked as assumed. Two proofs clear a chunk: the origin that ended the show had seen its number, or had itself been on air later by a clock that they share.
+An origin used to delete waiting chunks on an assumed comparison. It now sets them aside.
+
+A small chunk begins with the last 43 ms of the sound before it, because AAC frames overlap. Encoding each chunk's sound alone clicks at every join, and looking ahead would leak at the other end.
+So whoever refuses a full chunk now refuses the next small one too. That costs one more second, and only after an end that was heard late.
+
+The checker excused every omission after a lost reopening. It no longer does. Reading the rule for unseen chunks showed that it would have dropped those after such a reopening, so a chunk's own record of the reopening now counts.
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
@@ -83,7 +101,10 @@ So its viewers go on watching, and so does one who reaches it before word does. 
 In the same way, an origin that has the end cannot tell whether the other has reopened the show or has never heard of that end. Both sign the same slices. It stays ended until a beacon or a keeper tells it (seed 3438), and the checker still reports that.
 A reopening at an origin that dies before it has told anybody leaves the show ended (seed 13431). That origin could send nothing and never came back. Its console now warns while the other origin has not confirmed an end or a reopening.
 
-If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. So the reader keeps what viewers were given.
-The saved clocks have a like limit: if the computer's clock is set between two processes, and no beacon has compared the earlier clock, the stretch is placed wrongly by that much.
+If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. A clock that is set between two processes likewise leaves the same disk as a longer or shorter stop. So the reader names both.
+
+A viewer said "ended" for 3.5 s too long in seed 8540 with the small picture. Its origin had not heard of the reopening, and then quit. The viewer had exactly the messages that it gets when a show is ended and its origin is switched off, where "ended" must stand for good.
+Any other word, even "unknown", would be wrong at the end of every ordinary show, and would take back the end of its players' playlists. It can only ask the other origin, which it did after 5 s.
+The "behind" of seed 7361 was no such limit. A joiner had a chunk of a run that died before it told the time, and played it as an hour old. It now waits for the next run.
 
 The checker excuses a decision only if its disk was lost before the other origin or three keepers had it. Seconds from off air are not owed to the archive, since they must not be in it.

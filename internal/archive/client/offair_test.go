@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
+	"umbra/lab/knownbug"
 )
 
 func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
@@ -141,6 +143,21 @@ func TestListsNameWhatMayBeFromOffAirIfTwoClocksNeverMet(t *testing.T) {
 			t.Errorf("if %s, it lists %d chunks with the notes %v (%v)", name, len(got.Items), got.Doubts.Notes(), err)
 		}
 	}
+}
+
+// The first origin's clock is an hour behind, and so its chunk is from off air. Had the clocks agreed, the archive would be the same.
+func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
+	set := decision.Set{}.WithEndOn(9, showSecond(3610), true)
+	shown := chunkDeposit(8, 20, 20)
+	shown.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{}.Link()}
+	got, err := listOffAir(t, signedEntries{shown}, set.WithMissed(showSecond(3610), set.OffAir()[0], set.OffAir()[0], 0), catalogue.Filter{From: int64(showSecond(20))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(got) > 0 {
+		err = fmt.Errorf("it lists %v", got)
+	}
+	knownbug.Open(t, "If the two origins' clocks were never compared around an end, or only across a restart, nobody can know which seconds were off air.", err)
 }
 
 func TestListsKeepWhatWasSignedAfterAReopeningThatTheLogLacks(t *testing.T) {
