@@ -52,11 +52,18 @@ func TestDemoFromAReleaseOfAClone(t *testing.T) {
 	t.Parallel() // only now: the builds would starve the tests that watch a picture
 
 	folder := fmt.Sprintf("umbra-v0.0.1-%s-%s", runtime.GOOS, runtime.GOARCH)
-	archive, err := os.ReadFile(filepath.Join(work, folder+".tar.gz"))
-	must(t, err)
+	downloads, want := []string{folder + ".tar.gz"}, ""
+	if runtime.GOOS == "linux" {
+		downloads = append(downloads, folder+".deb", "umbra-v0.0.1-cloud-init.yaml")
+	}
+	for _, name := range downloads {
+		download, err := os.ReadFile(filepath.Join(work, name))
+		must(t, err)
+		want += fmt.Sprintf("%x  %s\n", sha256.Sum256(download), name)
+	}
 	sums, err := os.ReadFile(filepath.Join(work, "SHA256SUMS"))
 	must(t, err)
-	if want := fmt.Sprintf("%x  %s.tar.gz\n", sha256.Sum256(archive), folder); string(sums) != want {
+	if string(sums) != want {
 		t.Errorf("SHA256SUMS holds %q, want %q", sums, want)
 	}
 	runIn(t, work, "tar", "-xzf", folder+".tar.gz")

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
@@ -20,12 +23,22 @@ func newRelayCommand() *cobra.Command {
 	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, port 7400")
 	upload := addParsedFlag(cmd, "upload", "", viewer.ParseUpload, "the `RATE` that this server's connection can send (default measured)")
 	gateway := cmd.Flags().String("gateway", "", "also serve the live stream as HLS on `ADDR`, read-only, for a web server or CDN to cache")
-	name := addParsedFlag(cmd, "name", "", fleet.ParseName, "the `NAME` under which the operator's console lists this server")
+	name := addParsedFlag(cmd, "name", "", fleet.ParseName, "the `NAME` under which the operator's console lists this server (default the host name, if there is a pass)")
 	pass := addParsedFlag(cmd, "pass", "", fleet.ParsePass, "the secret `PASS` from the console, which lists this server as one of the operator's own")
+	config := addConfigFlag(cmd)
 	waitForData := addWaitForDataFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cfg := viewer.Config{Headless: true, Relay: true, Gateway: *gateway, WaitForData: *waitForData}
 		cfg.Upload, cfg.Name, cfg.Pass = upload.orZero(), name.orZero(), pass.orZero()
+		if cfg.Name == "" && cfg.Pass != (fleet.Pass{}) { // a volunteer's host name is none of the operator's business
+			cfg.Name, _ = os.Hostname()
+		}
+		if len(args) == 0 && config.path != "" {
+			if config.link == "" {
+				return fmt.Errorf("which broadcast? Put its link into %s, as: link = umbra://KEY@HOST:PORT", config.path)
+			}
+			args = []string{config.link}
+		}
 		return run(args, cfg, func(r daemon.Ready) greeting {
 			own := httpapi.OwnerURL(r.HTTP, r.Token)
 			return greeting{own, [][2]string{{"Relay's page", r.HTTP}, {"With settings (secret)", own}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}, {"Gateway", r.Gateway}}}

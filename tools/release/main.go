@@ -1,7 +1,7 @@
-// Release builds umbra's release archives and their checksums. Run it from the
-// repository's root:
+// Release builds umbra's release archives, its Debian packages, a cloud-init file and their
+// checksums. Run it from the repository's root:
 //
-//	go run ./tools/release [-out dist] [-version v1.2.3] [linux/amd64 ...]
+//	go run ./tools/release [-out dist] [-version v1.2.3] [-url https://example.org/v1.2.3] [linux/amd64 ...]
 //
 // The same commit and Go version give the same bytes.
 package main
@@ -29,21 +29,25 @@ var allTargets = []string{
 // A version becomes part of file names and of the linker's flags.
 var validVersion = regexp.MustCompile(`^[\w.+-]+$`)
 
+// A URL becomes one line of the cloud-init file.
+var validURL = regexp.MustCompile(`^(https?://[!-~]+)?$`)
+
 func main() {
 	log.SetFlags(0)
 	out := flag.String("out", "dist", "the folder to write to")
 	version := flag.String("version", "", "the version to stamp (default: from git describe)")
+	url := flag.String("url", "", "the web folder in which the release will be published, for the cloud-init file")
 	flag.Parse()
 	targets := flag.Args()
 	if len(targets) == 0 {
 		targets = allTargets
 	}
-	if err := release(*out, *version, targets); err != nil {
+	if err := release(*out, *version, *url, targets); err != nil {
 		log.Fatal("release: ", err)
 	}
 }
 
-func release(out, version string, targets []string) error {
+func release(out, version, url string, targets []string) error {
 	for _, target := range targets {
 		if !slices.Contains(allTargets, target) {
 			return fmt.Errorf("unknown target %q: choose from %s", target, strings.Join(allTargets, ", "))
@@ -59,6 +63,9 @@ func release(out, version string, targets []string) error {
 	if !validVersion.MatchString(version) {
 		return fmt.Errorf("version %q may hold only letters, digits and . + - _", version)
 	}
+	if !validURL.MatchString(url) {
+		return fmt.Errorf("url %q must begin with https:// or http://, and have no spaces", url)
+	}
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return err
 	}
@@ -68,7 +75,8 @@ func release(out, version string, targets []string) error {
 		return err
 	}
 
-	var sums bytes.Buffer
+	var downloads []file
+	packages := map[string]file{}
 	for _, target := range targets {
 		system, arch, _ := strings.Cut(target, "/")
 		files, err := contents(system, arch, version)
@@ -84,11 +92,30 @@ func release(out, version string, targets []string) error {
 		if err := pack(&archive, folder, files, made); err != nil {
 			return err
 		}
-		if err := os.WriteFile(filepath.Join(out, name), archive.Bytes(), 0o644); err != nil {
+		downloads = append(downloads, file{name, 0o644, archive.Bytes()})
+		if system == "linux" {
+			deb, err := debianPackage(files, version, arch, made)
+			if err != nil {
+				return err
+			}
+			packages[arch] = file{folder + ".deb", 0o644, deb}
+			downloads = append(downloads, packages[arch])
+		}
+	}
+	if len(packages) > 0 {
+		downloads = append(downloads, file{"umbra-" + version + "-cloud-init.yaml", 0o644, cloudInit(version, url, packages)})
+	}
+	return writeWithSums(out, downloads)
+}
+
+func writeWithSums(out string, downloads []file) error {
+	var sums bytes.Buffer
+	for _, f := range downloads {
+		if err := os.WriteFile(filepath.Join(out, f.name), f.data, f.mode); err != nil {
 			return err
 		}
-		fmt.Fprintf(&sums, "%x  %s\n", sha256.Sum256(archive.Bytes()), name)
-		log.Printf("%s (%.1f MB)", filepath.Join(out, name), float64(archive.Len())/1e6)
+		fmt.Fprintf(&sums, "%x  %s\n", sha256.Sum256(f.data), f.name)
+		log.Printf("%s (%.1f MB)", filepath.Join(out, f.name), float64(len(f.data))/1e6)
 	}
 	return os.WriteFile(filepath.Join(out, "SHA256SUMS"), sums.Bytes(), 0o644)
 }

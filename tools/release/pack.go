@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"time"
@@ -14,7 +15,7 @@ func packTarGz(w io.Writer, folder string, files []file, made time.Time) error {
 	compressed := gzip.NewWriter(w)
 	archive := tar.NewWriter(compressed)
 	for _, f := range files {
-		header := &tar.Header{Name: path.Join(folder, f.name), Mode: int64(f.mode), Size: int64(len(f.data)), ModTime: made}
+		header := &tar.Header{Name: folder + "/" + f.name, Mode: int64(f.mode), Size: int64(len(f.data)), ModTime: made}
 		if err := archive.WriteHeader(header); err != nil {
 			return err
 		}
@@ -39,4 +40,16 @@ func packZip(w io.Writer, folder string, files []file, made time.Time) error {
 		}
 	}
 	return archive.Close()
+}
+
+// packAr makes the outer archive of a Debian package.
+func packAr(files []file, made time.Time) []byte {
+	archive := []byte("!<arch>\n")
+	for _, f := range files {
+		archive = fmt.Appendf(archive, "%-16s%-12d%-6d%-6d%-8o%-10d`\n%s", f.name, made.Unix(), 0, 0, f.mode, len(f.data), f.data)
+		if len(f.data)%2 == 1 {
+			archive = append(archive, '\n')
+		}
+	}
+	return archive
 }
