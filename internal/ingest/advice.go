@@ -256,3 +256,9 @@ func standsInAfterOutage(from, to string) health.Warning {
 		Text:   fmt.Sprintf("The telescopes were cut off together, and %s was slow to return, so %s took over.", from, to),
 		Advice: "umbra cuts back by itself once the picture is back. Check the origin's line."}
 }
+
+func senderSilent(src source) health.Warning {
+	return health.Warning{Code: codeOffline, Severity: health.Critical,
+		Text:   fmt.Sprintf("No picture comes from the sender (%s).", src),
+		Advice: "If its line has dropped, it keeps what it records, and connects again by itself. Otherwise check its encoder."}
+}

@@ -30,6 +30,7 @@ type chunkFacts struct {
 }
 
 // cutter writes frames to the Sink as the schedule's chunks, a fragment at a time. It has no clock.
+// It keeps a sender's cuts in place of the schedule's.
 type cutter struct {
 	schedule
 	sink   Sink
@@ -63,8 +64,12 @@ func (c *cutter) picture(p shot) (overlap int) {
 			overlap++
 		}
 	}
-	if c.endsBefore(f) {
+	ownCuts := p.second.id.IsZero()
+	if p.second.first || p.second.end || ownCuts && c.endsBefore(f) {
 		c.close()
+	}
+	if !ownCuts && !c.open && !p.second.first {
+		return overlap // no chunk begins within a sender's second
 	}
 	first, after := !c.open, (f.DTS - c.start).Duration()
 	c.add(f, first, isBreak)
@@ -76,7 +81,7 @@ func (c *cutter) picture(p shot) (overlap int) {
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2
 		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Held: p.held, Unread: p.unread, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early, Lead: c.lead(f),
-			OwnRhythm: !c.anchored && !wholeSeconds(c.gop)})
+			OwnRhythm: ownCuts && !c.anchored && !wholeSeconds(c.gop), Sent: p.second.id, Telescope: p.second.telescope})
 		c.made = p.made
 		c.write(media.WithFollows(media.WithCounts(media.Head(init, isBreak), c.stretch, 0), follows))
 	}
@@ -86,6 +91,9 @@ func (c *cutter) picture(p shot) (overlap int) {
 	c.heldBytes += len(f.Data)
 
 	switch held := c.end() - c.video[0].DTS; {
+	case p.second.flush:
+		c.flush()
+	case !ownCuts:
 	case c.full():
 		c.close()
 	case first || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):

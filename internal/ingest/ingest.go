@@ -4,6 +4,7 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
+//	sender.go                                          in place of all those, the seconds of an `umbra send`
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
 //	headstart.go                                       whether that wait grows
 //	losses.go                                          those that never go on
@@ -62,6 +63,8 @@ type Start struct {
 	Lead time.Duration
 	// Sent names the sender's second that the chunk is, or is the start of. It is zero for any other encoder.
 	Sent sent.ID
+	// Telescope is the name of that sender's input.
+	Telescope string
 }
 
 // Config is what an Ingest needs. All of it is required.

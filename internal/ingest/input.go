@@ -156,9 +156,11 @@ func (in *input) stalled(s *session) {
 		in.lookAgain(secondLook, true)
 		return
 	}
-	in.cutter.close()
 	expected, overdue := s.awaitsPicture()
-	in.switcher.pause(in, expected)
+	if !s.withinSecond {
+		in.cutter.close()
+		in.switcher.pause(in, expected)
+	}
 	if overdue || !expected {
 		in.fail()
 	}

@@ -87,6 +87,8 @@ type session struct {
 	steps    [5]media.Ticks // between the last few, which says how slow the camera is
 	opening  media.Ticks    // from the first picture to the second
 	waiting  waitingSound
+	// withinSecond says that a sender's second is open. It stays so through a stall, since its rest comes when the line is back.
+	withinSecond bool
 }
 
 func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {

@@ -26,7 +26,11 @@ type shot struct {
 	burst   time.Duration
 	queued  bool        // it is a keyframe that may be from a backlog
 	lost    media.Ticks // how much video was lost on the way just before it
+	second  secondPart
 }
+
+// opens reports whether an input can go on air at this shot: it is a keyframe, and not one within a sender's second.
+func (s shot) opens() bool { return s.frame.IDR && (s.second.id.IsZero() || s.second.first) }
 
 // switcher passes one input's pictures to the Sink, and changes input only at a keyframe.
 type switcher struct {
@@ -69,7 +73,7 @@ func (sw *switcher) picture(in *input, s shot) {
 // back in time, so it waits while the one on air has pictures.
 func (sw *switcher) isNext(in *input, s shot) bool {
 	onAir := sw.onAir.Load()
-	if !s.frame.IDR || s.queued && onAir.sending.Load() {
+	if !s.opens() || s.queued && onAir.sending.Load() {
 		return false
 	}
 	return sw.wanted.Load() == in || !onAir.sending.Load() && sw.mayStandIn(in, onAir)
@@ -96,10 +100,12 @@ func (sw *switcher) cutTo(in *input) bool {
 	chosen, blameless := sw.wanted.CompareAndSwap(in, nil), sw.blameless.Swap(nil) == old
 	sw.awaited.Store(nil)
 	if !chosen && blameless {
-		// The old one has not failed, so it returns when it can. Its pictures of the outage will come too late to be kept.
+		// The old one has not failed, so it returns when it can. Only a sender keeps its pictures of the outage.
 		sw.awaited.Store(old)
 		sw.wanted.CompareAndSwap(nil, old)
-		first.lost = max(0, media.TicksOf(first.made.Sub(sw.lastMade)))
+		if old.recent.lastKeyframe().second.id.IsZero() {
+			first.lost = max(0, media.TicksOf(first.made.Sub(sw.lastMade)))
+		}
 		sw.health.RaiseFor(standsInAfterOutage(old.label(), in.label()), eventShownFor)
 	} else if !chosen && sw.chunks.Load() > 0 {
 		sw.health.RaiseFor(failedOver(old.label(), in.label()), eventShownFor)
@@ -182,7 +188,7 @@ func (r *recentShots) addInReserve(s shot, inReserve func() bool) bool {
 		return false
 	}
 	switch {
-	case s.frame.IDR:
+	case s.opens():
 		r.keyframe, r.shots = s, []shot{s}
 	case r.shots == nil || s.frame.DTS-r.keyframe.frame.DTS > mostKept || len(r.shots) > maxKeptShots:
 		r.shots = nil

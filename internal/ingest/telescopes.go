@@ -147,6 +147,15 @@ func (in *Ingest) Addresses(name, rtmpAddr, srtAddr string) (rtmp, srt string) {
 	return rtmp, srt
 }
 
+// Key returns a telescope's key, or nothing if there is no such telescope.
+func (in *Ingest) Key(name string) string {
+	i, err := in.named(name)
+	if err != nil {
+		return ""
+	}
+	return i.key()
+}
+
 // Preview returns a telescope's newest keyframe as an MP4 file.
 func (in *Ingest) Preview(name string) ([]byte, error) {
 	i, err := in.named(name)
