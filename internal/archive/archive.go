@@ -77,9 +77,11 @@ type Config struct {
 	// Transport must not have been used. Its owner closes it after Run returns.
 	Transport *quic.Transport
 	// TCP, if set, carries pieces between peers that have fast lines.
-	TCP  rpc.TCP
-	Key  ed25519.PrivateKey
-	Link invite.Link
+	TCP rpc.TCP
+	// Guest, if set, is served on the same port.
+	Guest *rpc.Guest
+	Key   ed25519.PrivateKey
+	Link  invite.Link
 	// Strangers, if set, returns addresses that have reached the socket since the last call, and that it had never written to.
 	Strangers func() []netip.Addr
 	// KeepBytes is a peer's pledge. With none it only browses.
@@ -112,7 +114,9 @@ type Config struct {
 	BlockBytes int64
 }
 
-func (c Config) socket() rpc.QUIC { return rpc.QUIC{Transport: c.Transport, TCP: c.TCP} }
+func (c Config) socket() rpc.QUIC {
+	return rpc.QUIC{Transport: c.Transport, TCP: c.TCP, Guest: c.Guest}
+}
 
 func (c Config) node() (membership.Config, error) {
 	if err := c.checkDir(); err != nil {

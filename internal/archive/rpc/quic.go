@@ -29,7 +29,8 @@ const (
 // QUIC is the real Socket.
 type QUIC struct {
 	Transport *quic.Transport
-	TCP       TCP // nil if there is none
+	TCP       TCP    // nil if there is none
+	Guest     *Guest // likewise
 }
 
 // Prepare must come before a transport's first use. It gives it a reset key
@@ -126,7 +127,7 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	settings := quicConfig(clientWindow)
 	settings.KeepAlivePeriod = KeepAlive
 	conn, err := q.Transport.Dial(ctx, net.UDPAddrFromAddrPort(to.Addr), config, settings)
-	if refusal, ok := errors.AsType[*quic.TransportError](err); ok && refusal.ErrorCode == quic.ConnectionRefused {
+	if refusal, ok := errors.AsType[*quic.TransportError](err); ok && (refusal.ErrorCode == quic.ConnectionRefused || refusal.Remote && refusal.ErrorCode == refusedLate) {
 		return nil, ErrBusy
 	} else if err != nil {
 		return nil, err
@@ -137,6 +138,7 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 }
 
 func (q QUIC) Listen(self Identity, limit AdmitFunc) (Listener, error) {
+	limit = q.Guest.admitting(limit)
 	// With a Retry first, no reply to an unproven address outgrows its request.
 	q.Transport.VerifySourceAddress = func(net.Addr) bool { return true }
 	q.Transport.ConnContext = func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
@@ -144,13 +146,14 @@ func (q QUIC) Listen(self Identity, limit AdmitFunc) (Listener, error) {
 	}
 	settings := quicConfig(serverWindow)
 	settings.MaxIncomingStreams = MaxStreams
-	listener, err := q.Transport.Listen(self.tls, settings)
-	return quicListener{listener, self.tls.NextProtos[0]}, err
+	listener, err := q.Transport.Listen(q.Guest.beside(self.tls), settings)
+	return quicListener{listener, self.tls.NextProtos[0], q.Guest}, err
 }
 
 type quicListener struct {
 	*quic.Listener
 	protocol string // the latest
+	guest    *Guest
 }
 
 func (l quicListener) Accept(ctx context.Context) (Conn, error) {
@@ -158,6 +161,10 @@ func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 		conn, err := l.Listener.Accept(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if l.guest.owns(conn) {
+			go l.guest.Serve(conn)
+			continue
 		}
 		if key, err := keyIn(conn.ConnectionState().TLS); err == nil {
 			return &quicConn{conn, key, conn.ConnectionState().TLS.NegotiatedProtocol != l.protocol}, nil

@@ -30,7 +30,7 @@ func endpointWith(t *testing.T, broadcast identity.Key, mux *Mux, tcp TCP) (*End
 	}
 	t.Cleanup(closeSocket)
 	e, err := NewEndpoint(Config{
-		Socket: QUIC{socket.(QUIC).Transport, tcp}, Key: key, Broadcast: broadcast, Linger: time.Second, Allowed: func(a netip.AddrPort) bool { return a.Addr().IsLoopback() },
+		Socket: QUIC{Transport: socket.(QUIC).Transport, TCP: tcp}, Key: key, Broadcast: broadcast, Linger: time.Second, Allowed: func(a netip.AddrPort) bool { return a.Addr().IsLoopback() },
 	})
 	if err != nil {
 		t.Fatal(err)
