@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newPlanCommand(),
 		newOriginCommand(),
+		newSendCommand(),
 		newWatchCommand(),
 		newKeepCommand(),
 		newRelayCommand(),

@@ -69,6 +69,7 @@ type Ready struct {
 // Telescope is where one telescope's encoder sends to.
 type Telescope struct {
 	Name    string `json:"name"`
+	Key     string `json:"key"`
 	RTMPURL string `json:"rtmp_url,omitempty"`
 	SRTURL  string `json:"srt_url,omitempty"`
 }

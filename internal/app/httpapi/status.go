@@ -70,6 +70,7 @@ type Status struct {
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`
+	Senders    any             `json:"senders,omitempty"`
 	Encoder    any             `json:"encoder,omitempty"`
 	Player     any             `json:"player,omitempty"`
 	Archive    any             `json:"archive,omitempty"`

@@ -16,6 +16,7 @@ type listening struct{ rtmp, srt string }
 
 // ingestURLs are the addresses that encoders send to. They contain the keys.
 type ingestURLs struct {
+	Key        string             `json:"key"`
 	RTMP       string             `json:"rtmp_url"`
 	SRT        string             `json:"srt_url"`
 	Telescopes []daemon.Telescope `json:"telescopes"`
@@ -25,9 +26,9 @@ func (o *origin) ingestURLs() ingestURLs {
 	urls := ingestURLs{Telescopes: []daemon.Telescope{}}
 	for _, t := range o.ingest.Telescopes() {
 		if rtmp, srt := o.ingest.Addresses(t.Name, o.listening.rtmp, o.listening.srt); t.Name == "" {
-			urls.RTMP, urls.SRT = rtmp, srt
+			urls.Key, urls.RTMP, urls.SRT = o.ingest.Key(""), rtmp, srt
 		} else {
-			urls.Telescopes = append(urls.Telescopes, daemon.Telescope{Name: t.Name, RTMPURL: rtmp, SRTURL: srt})
+			urls.Telescopes = append(urls.Telescopes, daemon.Telescope{Name: t.Name, Key: o.ingest.Key(t.Name), RTMPURL: rtmp, SRTURL: srt})
 		}
 	}
 	return urls

@@ -17,6 +17,7 @@ import (
 	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
+	"umbra/internal/app/sender/receiver"
 	"umbra/internal/app/shrinker"
 	"umbra/internal/app/web"
 	"umbra/internal/archive"
@@ -73,6 +74,7 @@ type origin struct {
 	small      *shrinker.Shrinker
 	ingest     *ingest.Ingest
 	listening  listening
+	senders    *receiver.Receiver
 	director   *director.Director
 	history    *history
 	servers    servers
@@ -105,7 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.attachDirector} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.takeSenders, o.attachDirector} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -153,7 +155,7 @@ func (o *origin) makeRoot() (err error) {
 	own, _ := invite.Resolve(starting, o.Link.Origins)
 	o.MapPort(own, o.mapped)
 	archiving := o.ArchiveConfig()
-	archiving.Standby = o.cfg.Backup != nil
+	archiving.Standby, archiving.Guest = o.cfg.Backup != nil, o.sendersProtocol()
 	keep := archive.NewOrigin(archiving)
 	o.Archive, o.keep = keep, keep
 	o.resolved.Store(&own)
@@ -231,7 +233,7 @@ func (o *origin) route() {
 		s.SmallPicture, s.Fleet = o.small.Status(), o.servers.status()
 		s.Directing = o.director.Directing()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
-		s.Telescopes = o.director.Telescopes()
+		s.Telescopes, s.Senders = o.director.Telescopes(), o.senders.Senders()
 		s.Backup = o.pairReport(s.Origin.Pair, o.keep.Status().Origin.Paired)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})

@@ -1,0 +1,28 @@
+package origin
+
+import (
+	"github.com/quic-go/quic-go"
+
+	"umbra/internal/app/sender/receiver"
+	"umbra/internal/app/sender/uplink"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/unit"
+	"umbra/internal/tree/failover"
+)
+
+// sendersProtocol lets `umbra send` in on the origin's UDP port. Nothing is served before takeSenders has run.
+func (o *origin) sendersProtocol() *rpc.Guest {
+	return &rpc.Guest{Protocol: uplink.Protocol, Serve: func(conn *quic.Conn) { o.senders.Serve(conn) }}
+}
+
+func (o *origin) takeSenders() error {
+	o.senders = receiver.New(receiver.Config{
+		Ingest: o.ingest, Archive: o.lateArchive(), Backup: o.cfg.Backup != nil, Rate: o.director.Rate, Log: o.Log,
+		Duty: func() (acting, ended bool) {
+			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { acting = node.Acting() != nil })
+			return acting, o.record.ended()
+		},
+	})
+	o.Go(o.senders.Run)
+	return nil
+}

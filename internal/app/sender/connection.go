@@ -1,0 +1,161 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"umbra/internal/app/sender/uplink"
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/socket"
+)
+
+const (
+	// pingEvery is how often the sender asks how far the origin has got.
+	pingEvery = 100 * time.Millisecond
+	// silentAfter, and two round trips, is how long an origin may not answer before the sender dials again.
+	silentAfter = 500 * time.Millisecond
+	// keptReadings is half a minute of readings of the origin's clock. Two clocks drift by a few milliseconds in that time.
+	keptReadings = 300
+	// farewellTime is how long an exit waits for the origin to hear the last figures.
+	farewellTime = time.Second
+)
+
+// connection is one that an origin has let in.
+type connection struct {
+	*sender
+	quic                   *quic.Conn
+	ctx                    context.Context // ends with it
+	port                   *socket.Socket
+	addr                   netip.AddrPort
+	control, live, archive *quic.Stream
+	welcome                uplink.Welcome
+	tasks                  sync.WaitGroup
+
+	mu          sync.Mutex
+	pong        uplink.Pong // the newest
+	heardAt     time.Time
+	steadySince time.Time // the end of the last silence
+	readings    []reading
+	best        reading // the one of them with the shortest round trip
+	unconfirmed []sentStep
+}
+
+// reading compares the origin's clock with the tape's. It is wrong by at most half of its round trip.
+type reading struct{ ahead, roundTrip time.Duration }
+
+// sentStep is a step of the live stream, and when the encoder gave it.
+type sentStep struct {
+	at   uplink.Position
+	came time.Time
+}
+
+func (c *connection) start() {
+	for _, task := range []func() error{c.ping, c.readPongs, c.sendLive, c.settle} {
+		c.tasks.Go(func() {
+			err := task()
+			c.cfg.Log.Debug("a connection has ended", "origin", c.addr, "reason", err)
+			c.quic.CloseWithError(uplink.Done, "")
+		})
+	}
+}
+
+func (c *connection) close(code quic.ApplicationErrorCode) {
+	c.quic.CloseWithError(code, "")
+	c.tasks.Wait()
+	c.port.Close()
+}
+
+// leave closes the connection once the console has the sender's last figures.
+func (c *connection) leave() {
+	for began := c.now(); c.answers() && c.state().Asked < began && c.now().Sub(began) < farewellTime; {
+		wait.For(c.ctx, pingEvery/4)
+	}
+	c.close(uplink.Leaving)
+}
+
+func (c *connection) ping() (err error) {
+	for ; err == nil; wait.For(c.ctx, pingEvery) {
+		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(c.spool.Status())})
+	}
+	return err
+}
+
+func (c *connection) readPongs() error {
+	for {
+		pong, err := uplink.Read[uplink.Pong](c.control, uplink.SmallMessage)
+		if err != nil {
+			return err
+		}
+		c.hear(pong)
+		c.spool.SetAhead(c.welcome.Backup, c.ahead())
+		c.origins.setStreamRate(pong.Rate)
+	}
+}
+
+func (c *connection) hear(pong uplink.Pong) {
+	roundTrip := c.now().Sub(pong.Asked)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.silent() {
+		c.steadySince = time.Now()
+	}
+	c.pong, c.heardAt = pong, time.Now()
+	c.readings = bounded.Push(c.readings, reading{pong.At.Sub(pong.Asked) - roundTrip/2, roundTrip}, keptReadings)
+	c.best = slices.MinFunc(c.readings, func(a, b reading) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(s sentStep) bool { return s.at.Before(pong.Next) })
+}
+
+// silent reports whether the next Pong is overdue. The caller holds mu.
+func (c *connection) silent() bool { return time.Since(c.heardAt) > silentAfter+2*c.best.roundTrip }
+
+// answers reports whether the connection works, both ways. A nil one does not.
+func (c *connection) answers() bool {
+	if c == nil || c.ctx.Err() != nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.silent()
+}
+
+func (c *connection) steadyFor() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.steadySince)
+}
+
+// state returns what the origin last said.
+func (c *connection) state() uplink.Pong {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pong
+}
+
+// ahead returns how far the origin's clock is ahead of the tape's.
+func (c *connection) ahead() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.best.ahead
+}
+
+// lag returns how long the live stream has been waiting for the line, beyond what its confirmation takes anyway.
+func (c *connection) lag() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.unconfirmed) == 0 {
+		return 0
+	}
+	return max(0, time.Since(c.unconfirmed[0].came)-c.best.roundTrip-pingEvery)
+}
+
+// others returns the other origins' connections that work.
+func (c *connection) others() []*connection {
+	return slices.DeleteFunc(c.origins.answering(), func(other *connection) bool { return other.welcome.Process == c.welcome.Process })
+}

@@ -1,0 +1,153 @@
+// Package sender is the process beside a telescope's encoder. It records each second, sends it to both origins,
+// and keeps it until one of them says that it is archived or not wanted.
+//
+// That one rule delivers every picture. The live stream is only a shortcut: whatever it misses, for whatever reason,
+// is still in the spool when the archive is asked.
+//
+//	encoders.go      what the encoder connects to
+//	spool/           the seconds on disk
+//	origins.go       which connections there are, and dial.go how one is made
+//	connection.go    one of them: its pings, and the origin's clock
+//	live.go          what it sends for viewers
+//	settle.go        what it asks and sends for the archive
+//	status.go        what the user is told
+//	uplink/          the messages, and receiver/ the origin's end
+package sender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/sender/spool"
+	"umbra/internal/base/clock"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/invite"
+)
+
+const (
+	// memoryBytes is how much may wait in memory for a disk that is full: two minutes at 2 Mbps.
+	memoryBytes = 32 << 20
+	// stopPatience is how long a sender that was told to stop goes on without getting a second settled.
+	stopPatience = 10 * time.Second
+	// lookEvery is how often the sender checks whether it is finished.
+	lookEvery = 100 * time.Millisecond
+)
+
+// Config is a sender's settings.
+type Config struct {
+	Link invite.Link
+	// Key is the telescope's. The encoder must show it too.
+	Key  string
+	Data string
+	// RTMP and SRT are the addresses to listen on, or empty for none.
+	RTMP, SRT   string
+	Stdin       io.Reader // MPEG-TS, if not nil
+	StdinIsFile bool      // so it is a recording
+	// Wall turns a reading of time.Now into the wall clock's time.
+	Wall func(time.Time) time.Time
+	Log  *slog.Logger
+	// OnReady is called once, and OnStatus then each second.
+	OnReady  func(Ready)
+	OnStatus func(Status)
+}
+
+type sender struct {
+	cfg     Config
+	now     func() unit.Instant // the tape's clock
+	health  *health.Set
+	spool   *spool.Spool
+	origins origins
+}
+
+// Run is the sender, until its inputs or ctx have ended and nothing more can be delivered. It returns nil only if nothing is owed or lost.
+func Run(ctx context.Context, cfg Config) error {
+	dir, err := datadir.Open(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
+	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, MemoryBytes: memoryBytes})
+	if err != nil {
+		return fmt.Errorf("%s: %w", cfg.Data, err)
+	}
+	err = s.run(ctx)
+	return errors.Join(err, s.verdict(s.spool.Close()))
+}
+
+// steadyClock counts the computer's sleep, and ignores that its time is set.
+func steadyClock(wall func(time.Time) time.Time) func() unit.Instant {
+	var mu sync.Mutex
+	steady := clock.New(wall)
+	return func() unit.Instant {
+		mu.Lock()
+		defer mu.Unlock()
+		now, _ := steady.Read(time.Now())
+		return now
+	}
+}
+
+func (s *sender) run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSending()
+	recording, stopRecording := context.WithCancel(ctx)
+	defer stopRecording()
+
+	record, ready, err := s.listenForEncoders(recording)
+	if err != nil {
+		return err
+	}
+	s.cfg.OnReady(ready)
+	recorded := make(chan error, 1)
+	running.Go(func() { recorded <- record() })
+	running.Go(func() { s.reachOrigins(sending) })
+	running.Go(func() { s.report(sending) })
+	return s.awaitEnd(ctx, recorded)
+}
+
+// awaitEnd waits for the recording to end, and then for the spool to empty. After an error or a signal it waits only while that makes progress.
+func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure error) {
+	var owed int
+	var progressAt time.Time
+	for {
+		select {
+		case failure = <-recorded:
+			recorded, progressAt = nil, time.Now()
+			s.announceEnd(failure)
+		case <-time.After(lookEvery):
+		}
+		if refusal := s.origins.refusedByAll(); refusal != nil {
+			return errors.Join(failure, refusal)
+		}
+		last := owed
+		owed = s.spool.Status().Seconds
+		if owed < last {
+			progressAt = time.Now()
+		}
+		hurried := failure != nil || ctx.Err() != nil
+		if recorded == nil && (owed == 0 || hurried && time.Since(progressAt) > stopPatience) {
+			return failure
+		}
+	}
+}
+
+func (s *sender) announceEnd(failure error) {
+	owed := s.spool.Status().Seconds
+	if owed == 0 {
+		return
+	}
+	if failure != nil {
+		s.cfg.Log.Error("the recording has failed", "err", failure)
+	}
+	s.cfg.Log.Info("the recording has ended, and umbra exits once the rest is archived", "waiting_s", owed)
+}

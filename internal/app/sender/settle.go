@@ -1,0 +1,134 @@
+package sender
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/app/sender/spool"
+	"umbra/internal/app/sender/uplink"
+	"umbra/internal/base/wait"
+	"umbra/internal/stream/sent"
+)
+
+const (
+	// askEvery is the pause between questions while nothing is wanted.
+	askEvery = 500 * time.Millisecond
+	// sendFor is how long late seconds are sent before the next question.
+	sendFor = 2 * time.Second
+	// askedAtEnds is how many of the oldest seconds, and of the newest, each question names. They are the likeliest to be settled.
+	askedAtEnds = 24
+	// askedInTurn is how many of the others it names.
+	askedInTurn = uplink.MaxAsked - 2*askedAtEnds
+	// busyLag is the live stream's lag from which the line has no upload to spare.
+	busyLag = 150 * time.Millisecond
+	// latePiece is how much of a late second is sent between two looks at that lag.
+	latePiece = 8 << 10
+	// longestYield is how long a piece waits for a busy line. The questions wait behind it, so it must go in the end.
+	longestYield = 300 * time.Millisecond
+)
+
+// settle asks the origin what has become of the seconds in the spool, for as long as that origin acts. It deletes or sends each as it is told.
+func (c *connection) settle() error {
+	for turn := 0; c.ctx.Err() == nil; {
+		owed := c.spool.Status().Seconds
+		if turn >= owed {
+			turn = 0
+		}
+		wanted, err := c.ask(c.choose(turn, owed))
+		if err != nil {
+			return err
+		}
+		count, err := c.sendLate(wanted)
+		if err != nil {
+			return err
+		}
+		if count == len(wanted) {
+			turn += askedInTurn
+		}
+		if count == 0 || count == len(wanted) {
+			wait.For(c.ctx, askEvery)
+		}
+	}
+	return c.ctx.Err()
+}
+
+// choose returns the seconds for one question, oldest first.
+func (c *connection) choose(turn, owed int) (chosen []spool.Second) {
+	if !c.state().Acting {
+		return nil
+	}
+	for _, s := range slices.Concat(c.spool.Owed(0, askedAtEnds), c.spool.Owed(turn, askedInTurn), c.spool.Owed(owed-askedAtEnds, askedAtEnds)) {
+		if !slices.Contains(chosen, s) {
+			chosen = append(chosen, s)
+		}
+	}
+	return chosen
+}
+
+// ask deletes those of the seconds that are settled, and returns those that are wanted.
+func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
+	if len(seconds) == 0 {
+		return nil, nil
+	}
+	if err := uplink.Write(c.archive, c.request(seconds, nil)); err != nil {
+		return nil, err
+	}
+	fates, err := uplink.Read[[]sent.Fate](c.archive, uplink.SmallMessage)
+	if err != nil {
+		return nil, err
+	}
+	if len(fates) != len(seconds) {
+		return nil, errors.New("the origin has answered another question")
+	}
+	// While both origins act, each has its own choice of telescope, and neither can speak for the other.
+	split := slices.ContainsFunc(c.others(), func(other *connection) bool { return other.state().Acting })
+	for i, fate := range fates {
+		switch {
+		case fate == sent.Archived || fate == sent.Unwanted && !split:
+			c.spool.Settle(seconds[i].ID)
+		case fate == sent.Wanted:
+			wanted = append(wanted, seconds[i].ID)
+		}
+	}
+	return wanted, nil
+}
+
+// request dates seconds on the origin's clock.
+func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Request {
+	request, ahead := uplink.Request{Chunk: chunk}, c.ahead()
+	for _, s := range seconds {
+		made := s.Made.Add(c.spool.Ahead(s.Tape, c.welcome.Backup, ahead))
+		request.Seconds = append(request.Seconds, uplink.Second{Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures})
+	}
+	return request
+}
+
+// sendLate sends the first of the seconds, as many as there is time and upload for, and returns how many.
+func (c *connection) sendLate(wanted []sent.ID) (count int, _ error) {
+	for began := time.Now(); count < len(wanted) && time.Since(began) < sendFor; count++ {
+		c.awaitSpareUpload()
+		if c.lag() > yieldAfter {
+			break
+		}
+		second, chunk := c.spool.Read(wanted[count])
+		if chunk == nil {
+			continue
+		}
+		for piece := range slices.Chunk(uplink.Frame(c.request([]spool.Second{second}, chunk)), latePiece) {
+			c.awaitSpareUpload()
+			if _, err := c.archive.Write(piece); err != nil {
+				return count, err
+			}
+		}
+	}
+	return count, nil
+}
+
+// awaitSpareUpload waits while the live stream to either origin does. QUIC's priorities alone would let late seconds fill the modem's queue.
+func (c *connection) awaitSpareUpload() {
+	busy := func(c *connection) bool { return c.lag() > busyLag }
+	for began := time.Now(); c.ctx.Err() == nil && time.Since(began) < longestYield && slices.ContainsFunc(c.origins.answering(), busy); {
+		wait.For(c.ctx, pingEvery/4)
+	}
+}

@@ -1,0 +1,122 @@
+package spool
+
+// The own tape: its seconds as they are made, and as they are sent for viewers.
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
+)
+
+// recentSeconds is how many stay in memory for viewers. It is more than they could still play.
+const recentSeconds = 12
+
+// Part is one write of the encoder's chunk.
+type Part struct {
+	Bytes []byte
+	Came  time.Time
+}
+
+// Recent is one of the tape's last seconds, as far as it may be sent.
+type Recent struct {
+	Number uint32
+	Start  ingest.Start
+	Made   unit.Instant
+	Parts  []Part // never empty
+	Whole  bool
+}
+
+// Live is the end of the tape.
+type Live struct {
+	Seconds []Recent // oldest first
+	// Pulses rises each second while a slow camera makes its next picture.
+	Pulses int
+	// Grown is closed when there is more.
+	Grown <-chan struct{}
+}
+
+// Live never waits for the disk.
+func (s *Spool) Live() Live {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	live := Live{Pulses: s.pulses, Grown: s.grown}
+	for _, c := range s.recent {
+		if c.released > 0 {
+			live.Seconds = append(live.Seconds, Recent{c.Number, c.start, c.Made, c.parts[:c.released], c.described})
+		}
+	}
+	return live
+}
+
+// grow changes the tape, and wakes those who wait for that.
+func (s *Spool) grow(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	close(s.grown)
+	s.grown, s.grewAt = make(chan struct{}), time.Now()
+}
+
+// newest returns the second that is being made. The caller holds mu.
+func (s *Spool) newest() *second { return s.recent[len(s.recent)-1] }
+
+// BeginChunk starts the tape's next second.
+func (s *Spool) BeginChunk(st ingest.Start) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.own.last++
+	c := &second{tape: s.own, start: st, Second: Second{
+		ID: sent.ID{Tape: s.own.id, Number: s.own.last}, Made: s.cfg.Now().Add(-time.Since(st.Made)), Lead: st.Lead + st.Held + st.Unread,
+	}}
+	s.owed, s.unsaved, s.recent = append(s.owed, c), append(s.unsaved, c), append(s.recent, c)
+	if oldest := s.recent[0]; len(s.recent) > recentSeconds {
+		s.recent = without(s.recent, oldest)
+		s.freeMemory(oldest)
+	}
+}
+
+// Write gives a part to the disk, and then lets it be sent.
+func (s *Spool) Write(p []byte) {
+	s.mu.Lock()
+	c := s.newest()
+	c.parts, c.size, s.bytes = append(c.parts, Part{p, time.Now()}), c.size+int64(len(p)), s.bytes+int64(len(p))
+	s.mu.Unlock()
+	s.writer.await()
+	s.grow(func() { c.released++ })
+}
+
+// EndChunk ends the second. If the memory is full as well as the disk, the oldest seconds in it are lost.
+func (s *Spool) EndChunk() {
+	s.grow(func() {
+		c := s.newest()
+		c.describe(joined(c.parts))
+		if c.size > chunk.MaxSize {
+			s.lose(c) // no origin would take it
+		}
+		var held int64
+		for _, c := range slices.Backward(slices.Clone(s.unsaved)) {
+			held += c.size
+			if held > s.cfg.MemoryBytes {
+				s.lose(c)
+			}
+		}
+	})
+	s.writer.await()
+}
+
+// KeepAlive notes that a slow camera is making its next picture.
+func (s *Spool) KeepAlive() { s.grow(func() { s.pulses++ }) }
+
+// BreakOff does nothing, since a second that is short here is as short at both origins.
+func (*Spool) BreakOff() {}
+
+func joined(parts []Part) (all []byte) {
+	for _, p := range parts {
+		all = append(all, p.Bytes...)
+	}
+	return all
+}

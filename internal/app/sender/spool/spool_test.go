@@ -1,0 +1,235 @@
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
+)
+
+const fragments, pictureBytes = 3, 1000
+
+// open returns a spool whose memory holds three seconds.
+func open(t *testing.T, fsys disk.FS) *Spool {
+	t.Helper()
+	s, err := Open(Config{FS: fsys, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func partsOf(number uint32) [][]byte {
+	parts := [][]byte{media.Head(nil, false)}
+	for i := range fragments {
+		picture := media.Frame{DTS: media.Ticks(i) * media.Second / fragments, Data: bytes.Repeat([]byte{byte(number), byte(i)}, pictureBytes/2)}
+		parts = append(parts, media.Fragment(1, []media.Frame{picture}, nil))
+	}
+	return parts
+}
+
+func begin(s *Spool, parts int) {
+	s.BeginChunk(ingest.Start{Made: time.Now()})
+	for _, p := range partsOf(s.own.last)[:parts] {
+		s.Write(p)
+	}
+}
+
+func record(s *Spool, seconds int) {
+	for range seconds {
+		begin(s, 1+fragments)
+		s.EndChunk()
+		time.Sleep(time.Second)
+	}
+}
+
+// contents lists what is owed as "number:pictures", and checks each one's bytes.
+func contents(t *testing.T, s *Spool) string {
+	t.Helper()
+	var list []string
+	for _, owed := range s.Owed(0, 100) {
+		second, chunk := s.Read(owed.ID)
+		if !bytes.Equal(chunk, slices.Concat(partsOf(owed.Number)[:1+second.Pictures]...)) {
+			t.Errorf("second %d has other bytes than were recorded", owed.Number)
+		}
+		list = append(list, fmt.Sprintf("%d:%d", second.Number, second.Pictures))
+	}
+	return fmt.Sprint(list, " lost ", s.Status().Lost.Seconds)
+}
+
+func expect(t *testing.T, s *Spool, want string) {
+	t.Helper()
+	if got := contents(t, s); got != want {
+		t.Errorf("the spool has %s, not %s", got, want)
+	}
+}
+
+func settleAll(s *Spool) {
+	for _, second := range s.Owed(0, 100) {
+		s.Settle(second.ID)
+	}
+}
+
+func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys.Mount())
+		record(s, 3)
+		s.Settle(sent.ID{Tape: s.Tape(), Number: 2})
+		begin(s, 3)
+		expect(t, s, "[1:3 3:3] lost 0")
+		synctest.Wait()
+
+		fsys = fsys.Mount()
+		s = open(t, fsys)
+		expect(t, s, "[1:3 3:3 4:2] lost 0")
+		settleAll(s)
+		status := s.Close()
+		if left, _ := fsys.ReadDir(Folder); status.Seconds != 0 || status.Bytes != 0 || len(left) > 0 {
+			t.Errorf("in the end it has %+v, and the folders %q", status, left)
+		}
+	})
+}
+
+func TestAPowerCutAtAnyStepKeepsWhatWasSaved(t *testing.T) {
+	for seed := range uint64(400) {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := fakedisk.New()
+			fsys.StopAfter(int(seed % 50))
+			s := open(t, fsys)
+			record(s, 3)
+			begin(s, 2)
+			synctest.Wait()
+			saved := 4 - len(s.unsaved)
+
+			s = open(t, fsys.PowerLoss(rand.New(rand.NewPCG(seed, 0))))
+			got := contents(t, s)
+			owed := s.Owed(0, 100)
+			if len(owed) < saved || slices.ContainsFunc(owed[:saved], func(c Second) bool { return c.Pictures != fragments || int(c.Number) > saved }) {
+				t.Errorf("with seed %d, %d seconds were saved, and the next start has %s", seed, saved, got)
+			}
+			if seed%50 == 49 && saved != 3 {
+				t.Errorf("the latest cut came after only %d seconds", saved)
+			}
+		})
+	}
+}
+
+func TestAFullDiskLosesOnlyWhatMemoryCannotHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys.Mount())
+		record(s, 1)
+		fsys.SetFull(true)
+		record(s, 5)
+		expect(t, s, "[1:3 4:3 5:3 6:3] lost 2")
+		status := s.Status()
+		if !disk.Full(status.Trouble) || status.Unsaved != 3 || status.Lost.String() != "2 s of video from between 2000-01-01 00:00:01 and 2000-01-01 00:00:03 UTC" {
+			t.Errorf("it says %+v", status)
+		}
+		fsys.SetFull(false)
+		time.Sleep(time.Second)
+		if status := s.Status(); status.Trouble != nil || status.Unsaved != 0 {
+			t.Errorf("with room again it says %+v", status)
+		}
+		fsys.SetFull(true)
+		record(s, 1)
+
+		s = open(t, fsys.Mount())
+		expect(t, s, "[1:3 4:3 5:3 6:3] lost 3")
+		s.Close()
+		expect(t, open(t, fsys.Mount()), "[1:3 4:3 5:3 6:3] lost 0")
+	})
+}
+
+func TestADiskThatHangsDoesNotHoldUpTheStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := hangingFS{fakedisk.New(), make(chan struct{})}
+		s, began := open(t, fsys), time.Now()
+		record(s, 2)
+		if live, waited := s.Live().Seconds, time.Since(began)-2*time.Second; len(live) != 2 || !live[1].Whole || waited > diskPatience {
+			t.Errorf("%d seconds could be sent, after a wait of %v", len(live), waited)
+		}
+		close(fsys.wakes)
+		s.Close()
+		expect(t, open(t, fsys), "[1:3 2:3] lost 0")
+	})
+}
+
+type hangingFS struct {
+	disk.FS
+	wakes chan struct{}
+}
+
+func (h hangingFS) OpenFile(name string, flag int) (disk.File, error) {
+	<-h.wakes
+	return h.FS.OpenFile(name, flag)
+}
+
+func overwrite(t *testing.T, fsys disk.FS, name string, at int64, data string) {
+	file, err := fsys.OpenFile(name, os.O_WRONLY)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	file.WriteAt([]byte(data), at)
+}
+
+func TestDamageIsCountedAndTheRestIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		record(s, 3)
+		s.Close()
+		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 1}), 20, "rot")
+		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 3}), 2*pictureBytes, "rot")
+		overwrite(t, fsys, noteFile(s.Tape()), 17, "rot")
+		expect(t, open(t, fsys), "[2:3 3:1] lost 2")
+		synctest.Wait()
+
+		overwrite(t, fsys, noteFile(s.Tape()), 7, "\x02")
+		if _, err := Open(Config{FS: fsys}); !errors.Is(err, disk.ErrVersion) {
+			t.Errorf("a later version's tape gives %v", err)
+		}
+	})
+}
+
+func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		old := s.Tape()
+		s.Claim(Owner{"eclipse", "east"})
+		s.SetAhead(false, time.Hour)
+		record(s, 1)
+
+		fsys = fsys.PowerLoss(nil)
+		s = open(t, fsys)
+		s.Claim(Owner{"eclipse", "west"})
+		expect(t, s, "[] lost 0")
+		if got := s.Close().Foreign; !slices.Equal(got, []string{tapeFolder(old)}) {
+			t.Errorf("it sets aside %q", got)
+		}
+
+		s = open(t, fsys)
+		s.Claim(Owner{"eclipse", "east"})
+		expect(t, s, "[1:3] lost 0")
+		s.SetAhead(false, time.Minute)
+		if first, backup := s.Ahead(old, false, time.Minute), s.Ahead(old, true, 3*time.Minute); first != time.Hour || backup != time.Hour+2*time.Minute {
+			t.Errorf("the origins are %v and %v ahead of the old tape", first, backup)
+		}
+	})
+}

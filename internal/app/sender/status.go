@@ -1,0 +1,146 @@
+package sender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"umbra/internal/app/sender/spool"
+	"umbra/internal/app/sender/uplink"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/health"
+	"umbra/internal/base/wait"
+)
+
+const (
+	// behindAfter is the lag from which the sender no longer counts as live.
+	behindAfter = 2 * time.Second
+	// encoderSilence is how long the encoder may give nothing, and still count as there.
+	encoderSilence = 2 * time.Second
+	// stuckAfter is how long the origin that acts may settle no second before the user is told.
+	stuckAfter = 20 * time.Second
+)
+
+// State says what becomes of the encoder's pictures now.
+type State string
+
+// The states. The first that applies is shown.
+const (
+	Offline   State = "offline"    // no origin that acts answers
+	NoEncoder State = "no-encoder" // no picture comes
+	OffAir    State = "off-air"    // the broadcast has been ended
+	Behind    State = "behind"     // the line does not keep up
+	Reserve   State = "ready"      // another telescope is on air
+	Live      State = "live"
+)
+
+// Status is the sender's state for its user.
+type Status struct {
+	Event string `json:"event"`
+	State State  `json:"state"`
+	// Origins counts those that answer.
+	Origins int `json:"origins"`
+	uplink.Backlog
+	Warnings []health.Warning `json:"warnings"`
+}
+
+func backlogOf(s spool.Status) uplink.Backlog {
+	return uplink.Backlog{Seconds: s.Seconds, Bytes: s.Bytes, Unsaved: s.Unsaved, Lost: s.Lost.Seconds}
+}
+
+// report tells the user the status each second, until ctx ends.
+func (s *sender) report(ctx context.Context) {
+	settled, movedAt := 0, time.Now()
+	for wait.For(ctx, time.Second) {
+		held, answering := s.spool.Status(), s.origins.answering()
+		state := stateOf(answering, time.Since(held.GrewAt) < encoderSilence)
+		if held.Settled > settled || held.Seconds == 0 || state == Offline {
+			settled, movedAt = held.Settled, time.Now()
+		}
+		s.health.RaiseIf(time.Since(movedAt) > stuckAfter, notArchiving)
+		s.warn(held)
+		s.cfg.OnStatus(Status{"status", state, len(answering), backlogOf(held), s.health.List()})
+	}
+}
+
+func stateOf(answering []*connection, recording bool) State {
+	for _, c := range answering {
+		switch origin := c.state(); {
+		case !origin.Acting:
+		case !recording:
+			return NoEncoder
+		case origin.Ended:
+			return OffAir
+		case c.lag() > behindAfter:
+			return Behind
+		case !origin.Chosen:
+			return Reserve
+		default:
+			return Live
+		}
+	}
+	return Offline
+}
+
+var notArchiving = health.Warning{
+	Code: "send-not-archived", Severity: health.Degraded,
+	Text:   "The origin answers, but archives nothing, so every second stays on this disk.",
+	Advice: "Look at the origin's console. The archive needs keepers on three different hosts.",
+}
+
+func (s *sender) warn(held spool.Status) {
+	obstacle := s.origins.obstacle()
+	s.health.RaiseIf(obstacle != nil, health.Warning{
+		Code: "send-refused", Severity: health.Critical,
+		Text: fmt.Sprintf("An origin cannot be used: %v.", obstacle), Advice: "The recording goes on, and is kept.",
+	})
+	s.health.RaiseIf(held.Trouble != nil || held.Unsaved > 0, health.Warning{
+		Code: "send-disk", Severity: health.Critical,
+		Text:   fmt.Sprintf("The disk %s. Up to %d MiB of video waits in memory, and more is lost.", diskFault(held.Trouble), memoryBytes>>20),
+		Advice: "Make room in " + s.cfg.Data + ", or check its drive.",
+	})
+	s.health.RaiseIf(held.Lost.Seconds > 0, health.Warning{
+		Code: "send-lost", Severity: health.Critical, Text: fmt.Sprintf("This computer has lost %v.", held.Lost),
+	})
+	s.health.RaiseIf(len(held.Foreign) > 0, health.Warning{
+		Code: "send-other-recording", Severity: health.Degraded,
+		Text:   "Video for another broadcast or telescope waits in " + s.foreignFolders(held) + ".",
+		Advice: "Send it with its own link and key, or delete it.",
+	})
+}
+
+func diskFault(err error) string {
+	switch {
+	case err == nil:
+		return "does not keep up"
+	case disk.Full(err):
+		return "is full"
+	}
+	return fmt.Sprintf("fails (%v)", err)
+}
+
+func (s *sender) foreignFolders(held spool.Status) string {
+	var paths []string
+	for _, name := range held.Foreign {
+		paths = append(paths, filepath.Join(s.cfg.Data, name))
+	}
+	return strings.Join(paths, ", ")
+}
+
+// verdict returns what is owed or lost at the exit, or nil.
+func (s *sender) verdict(held spool.Status) error {
+	var all []error
+	if held.Lost.Seconds > 0 {
+		all = append(all, fmt.Errorf("%v was lost here, because the disk was full or faulty; the archive has only what had reached an origin", held.Lost))
+	}
+	if held.Seconds > 0 {
+		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", held.Seconds, s.cfg.Data))
+	}
+	if len(held.Foreign) > 0 {
+		all = append(all, fmt.Errorf("video for another broadcast or telescope waits in %s: send it with its own link and key, or delete it", s.foreignFolders(held)))
+	}
+	return errors.Join(all...)
+}

@@ -1,0 +1,123 @@
+// Package uplink is the protocol between `umbra send` and an origin. It runs on QUIC, on the origin's one UDP port.
+// The sender opens three streams, in this order:
+//
+//	control    a Hello and its Welcome, and then each Ping and its Pong
+//	live       Steps: the newest seconds, part by part as the encoder makes them
+//	archive    Requests: what has become of some seconds, and the bytes of those that are wanted
+//
+// Every message may be sent again on another connection, and then does no harm. docs/send.md describes the whole.
+package uplink
+
+import (
+	"cmp"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+)
+
+// Version is that of the messages. Both ends must have the same.
+const Version = 1
+
+// Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
+const Playable = 6 * time.Second
+
+// MaxAsked is the most seconds that one Request asks about.
+const MaxAsked = 128
+
+// Hello opens a connection.
+type Hello struct {
+	Version int
+	Tape    uint64
+	// Proof is the result of Proof for the telescope's key.
+	Proof []byte
+}
+
+// Welcome answers a Hello that is let in.
+type Welcome struct {
+	// Process is drawn at the origin's start. It shows when two addresses lead to one origin.
+	Process   uint64
+	Backup    bool
+	Telescope string
+	Pong      Pong
+}
+
+// Ping asks for a Pong, and tells the console how the sender is doing.
+type Ping struct {
+	_ struct{} `cbor:",toarray"`
+	// At is the sender's clock.
+	At      unit.Instant
+	Backlog Backlog
+}
+
+// Backlog is what a sender still owes, and what it cannot deliver.
+type Backlog struct {
+	_       struct{} `cbor:",toarray"`
+	Seconds int      `json:"waiting_s"`
+	Bytes   int64    `json:"waiting_bytes"`
+	// Unsaved counts those of the seconds that its disk has not taken.
+	Unsaved int `json:"unsaved_s"`
+	Lost    int `json:"lost_s"`
+}
+
+// Pong is the origin's state.
+type Pong struct {
+	_ struct{} `cbor:",toarray"`
+	// Asked is the Ping's At.
+	Asked unit.Instant
+	// At is the origin's clock, which all dates on this connection use. It starts from the wall clock, and is never set.
+	At unit.Instant
+	// Next is the first step of the tape that the origin has not had, or zero if it has had none.
+	Next Position
+	// Acting says that it does not stand by, Chosen that this telescope is the one for viewers, and Ended that the broadcast is off air.
+	Acting, Chosen, Ended bool
+	// Rate is the stream's.
+	Rate unit.Rate
+}
+
+// Position is the place of a Step on its tape.
+type Position struct {
+	_      struct{} `cbor:",toarray"`
+	Second uint32
+	Step   int
+}
+
+// Before reports whether p is the earlier.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Second, other.Second), cmp.Compare(p.Step, other.Step)) < 0
+}
+
+// Step is one part of a second, or its end if it has no Part. With the zero Position it says only that the camera is making a picture.
+type Step struct {
+	_  struct{} `cbor:",toarray"`
+	At Position
+	// Start and Made come with a second's first step. Made stands for Start.Made.
+	Start *ingest.Start
+	Made  unit.Instant
+	Part  []byte
+}
+
+// Next returns the position of the step that follows.
+func (s Step) Next() Position {
+	if len(s.Part) == 0 {
+		return Position{Second: s.At.Second + 1}
+	}
+	return Position{Second: s.At.Second, Step: s.At.Step + 1}
+}
+
+// Second is a sent.Second on its way.
+type Second struct {
+	_          struct{} `cbor:",toarray"`
+	Tape       uint64
+	Number     uint32
+	Made       unit.Instant
+	Span, Lead time.Duration
+	Pictures   uint8
+}
+
+// Request with a Chunk hands in its one second, and gets no answer. Any other gets a []sent.Fate.
+type Request struct {
+	_       struct{} `cbor:",toarray"`
+	Seconds []Second
+	Chunk   []byte
+}
