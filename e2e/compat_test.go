@@ -29,6 +29,8 @@ type release struct {
 	t        *testing.T
 	dir      string
 	basePort int
+	// temp is the computer's temporary folder. An origin leaves a note there, which a later one with the same key finds.
+	temp string
 }
 
 // releasePorts are the ports that the stored links, station files and rosters name, counted from a release's base.
@@ -44,7 +46,7 @@ func unpackRelease(t *testing.T, name string, basePort int) release {
 		}
 	}
 	t.Cleanup(func() { turn.Close() })
-	r := release{t, t.TempDir(), basePort}
+	r := release{t, t.TempDir(), basePort, t.TempDir()}
 	must(t, exec.Command("tar", "-C", r.dir, "-xzf", filepath.Join("testdata", name, "data.tar.gz")).Run())
 	return r
 }
@@ -68,7 +70,7 @@ func (r release) identity(name string) (id identity) {
 func (r release) start(name, role string, args ...string) *node {
 	r.t.Helper()
 	cmd := umbra(r.t, slices.Concat([]string{role, "--json", "--data", r.path(name), "--http", anyPort, "--listen", fmt.Sprint("127.0.0.1:", r.basePort+releasePorts[name])}, args)...)
-	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name)
+	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name, "TMPDIR="+r.temp)
 	n := startNode(r.t, cmd)
 	want := r.identity(name)
 	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one at first
@@ -140,7 +142,14 @@ func (r release) serves(link string, want map[string]storedItem) {
 func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
 	need(t, "ffmpeg")
-	unpackRelease(t, "release-1", 9400).opensWhole()
+	temp := t.TempDir()
+	for _, step := range []string{"a trial on a copy", "the upgrade itself"} {
+		t.Run(step, func(t *testing.T) {
+			r := unpackRelease(t, "release-1", 9400)
+			r.temp = temp
+			r.opensWhole()
+		})
+	}
 }
 
 // This release added checkpoints, and entries that order the versions of a name.

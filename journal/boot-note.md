@@ -27,7 +27,13 @@ The first, second and fourth rows were run, and the others are reasoned. The thi
 **What stays.** Take a power cut that a keeper has watched from outside. Then take a snapshot from the same instant, after which that keeper was cut off while the origin went on with others, which are now off.
 The disk is the same, the computer has just started, and the keeper says the same. Only an origin that never recovers from a power cut without its operator is right in both, and it would refuse the stations in mid-eclipse.
 A snapshot with the machine's memory looks like a pause, so it would have to stop after each pause as well. The case stays a known issue, with its test.
-Two more cases stay open, each with an expected failure. A snapshot from before the upgrade looks like the upgrade itself. And an origin that moves away, and back to a computer that stayed on, finds a note that still calls its folder whole.
+
+**A run that the disk does not know voids the note.** A snapshot from before the upgrade looks like the upgrade itself. And an origin that moves away, and back to a computer that stayed on, finds a note that still calls its folder whole.
+In both, any keeper that met the later run has its checkpoint. So a single origin that is brought such a checkpoint is in doubt again, like one with no note.
+If no keeper that answers has met that run, nothing tells the start from an ordinary one. Only the table's second row closes that, at its price, so the case stays with an expected failure.
+
+**The note made a test fail on its second run.** The first release signed no checkpoints, so its folder was not recognised as an upgrade. A note from a trial on a copy then counted against the real folder, whose stations were refused.
+The test of that release's data passed once after each boot and failed ever after. It now makes the trial and the upgrade itself, in a temporary folder of its own.
 
 **Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed and,
 expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.

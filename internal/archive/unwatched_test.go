@@ -218,7 +218,7 @@ func rollBackToEarlierRelease(origin *host, old string) {
 
 func TestASnapshotFromBeforeTheUpgradeConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
 	s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(rollBackToEarlierRelease)
-	knownbug.Open(t, "If an origin's computer restarts from a snapshot from before the upgrade, it believes keepers that have been off.", s.syncsWithoutLaterFile(patience))
+	must(t, s.syncsWithoutLaterFile(100*tick))
 }
 
 func TestAnOriginThatMovesBackConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
@@ -230,5 +230,31 @@ func TestAnOriginThatMovesBackConfirmsNoListAmongKeepersThatMissedAFile(t *testi
 	s.origin.cfg.TempDir = t.TempDir()
 	s.origin.start()
 	s.addAmongNewKeepersAndRestart(func() { s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir })
-	knownbug.Open(t, "If an origin has moved to another computer, and is started again on the first, which has stayed on, it believes keepers that have been off.", s.syncsWithoutLaterFile(patience))
+	must(t, s.syncsWithoutLaterFile(100*tick))
+	restartAll(s.origin) // its disk now knows of the other run
+	must(t, s.syncsWithoutLaterFile(20*tick))
+	must(t, s.origin.origin.Vouch())
+	s.awaitSync()
+}
+
+func TestAnOriginThatMovesBackUnseenByItsKeepersConfirmsNoList(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	early, first := slices.Clone(s.keepers), s.origin.cfg
+	for _, h := range early {
+		h.stop()
+	}
+	s.origin.cfg.Dir = s.stopAndCopyOrigin()
+	s.origin.cfg.TempDir = t.TempDir()
+	s.origin.start()
+	s.await("the origin takes the operator's word", func() bool { return s.origin.origin.Vouch() == nil })
+	s.addThreeKeepers()
+	s.add(map[string][]byte{"later": noise(10)})
+	for _, h := range append(s.keepers[3:], s.origin) {
+		h.stop()
+	}
+	s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir
+	restartAll(append(early, s.origin)...)
+	knownbug.Open(t, "An origin that moves back to a computer which has stayed on, or starts from a snapshot from before the upgrade, believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
 }

@@ -43,6 +43,7 @@ type memory struct {
 	folder  string
 	earlier remembered // at the start, or when the operator last vouched
 	now     remembered
+	runs    catalogue.Serials // that were known when earlier was set, or at the last noticeOtherRuns
 }
 
 // recall must come before the run's first checkpoint.
@@ -50,8 +51,9 @@ func (r *Registrar) recall(note BootNote, folder string) {
 	var found remembered
 	err := codec.CheckFile(note.Load(), bootNoteMagic, &found)
 	first := !hasMark(r.FS, notedFile)
+	hasRun := r.lastCheckpoint() != 0 || len(r.Catalogue.Heads()) > 0 // the first release signed no checkpoints
 	// A note of another folder is from a trial of the upgrade on a copy. One of this folder shows a rollback to before the upgrade.
-	upgraded := first && r.lastCheckpoint() != 0 && (err != nil || found.Folder != folder)
+	upgraded := first && hasRun && (err != nil || found.Folder != folder)
 	r.noLongBreak.Store(upgraded)
 	if r.Fresh || upgraded || err != nil {
 		found = remembered{Heads: r.Catalogue.Heads(), Whole: r.Fresh || first}
@@ -68,8 +70,36 @@ func (r *Registrar) recall(note BootNote, folder string) {
 func (r *Registrar) resetMemory(to remembered) {
 	r.memory.mu.Lock()
 	defer r.memory.mu.Unlock()
-	r.memory.earlier = to
+	r.memory.earlier, r.memory.runs = to, r.Checkpoints.Serials()
 	r.storeMemory(to)
+}
+
+// noticeOtherRuns puts a single origin in doubt when a keeper has brought the checkpoint of a run that the disk did not know.
+// The key has then been used with another folder, for which neither the note nor an upgrade can answer.
+func (r *Registrar) noticeOtherRuns() {
+	if !r.forgetWholeAfterOtherRun() {
+		return
+	}
+	r.FS.Remove(stationsCheckedFile) // if this fails, the next start may count too short a break
+	r.checkpointer.sign()
+}
+
+func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
+	runs, own, paired := r.Checkpoints.Serials(), r.checkpointer.runID(), r.checkpointer.isPaired()
+	m := &r.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for run, serial := range runs {
+		found = found || m.runs[run] == 0 && run != own && !paired
+		m.runs[run] = serial
+	}
+	if found {
+		m.earlier.Whole, m.now.Whole = false, false
+		r.storeMemory(m.now)
+		r.noLongBreak.Store(false)
+		r.unwatched.Store(true)
+	}
+	return found
 }
 
 // storeMemory needs the lock.

@@ -126,6 +126,7 @@ func (r *Registrar) mayPredate(file string) bool {
 
 // endDiskCheck leaves the file unless what was heard is on the disk.
 func (r *Registrar) endDiskCheck() {
+	r.noticeOtherRuns() // first, so that no list is confirmed in between
 	c := &r.diskCheck
 	c.mu.Lock()
 	was := c.pending

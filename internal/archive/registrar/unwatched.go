@@ -53,7 +53,20 @@ func (r *Registrar) recallStationsChecked() {
 	}
 }
 
-// seekWatcher works until the doubt has ended, and the BootNote says so.
+// settleDoubts ends each doubt when it can, and then has the BootNote say so.
+func (r *Registrar) settleDoubts(ctx context.Context) {
+	for ok, noted := true, false; ok; ok = task.Sleep(ctx, r.Tick/3) {
+		r.noticeOtherRuns()
+		noted = noted && !r.unwatched.Load()
+		r.seekWatcher(ctx)
+		if !noted && r.knowsEarlierRuns() {
+			r.remember(r.wholeCatalogue())
+			noted = true
+		}
+	}
+}
+
+// seekWatcher works until the doubt has ended.
 func (r *Registrar) seekWatcher(ctx context.Context) {
 	for tries := 0; r.unwatched.Load() && ctx.Err() == nil; {
 		switch {
@@ -68,12 +81,6 @@ func (r *Registrar) seekWatcher(ctx context.Context) {
 			for r.Now() < again && !r.originsHaveAll() && ctx.Err() == nil {
 				task.Sleep(ctx, r.Tick/12)
 			}
-		}
-	}
-	for ok := true; ok; ok = task.Sleep(ctx, r.Tick/3) {
-		if r.knowsEarlierRuns() {
-			r.remember(r.wholeCatalogue())
-			return
 		}
 	}
 }
