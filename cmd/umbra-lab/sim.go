@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"reflect"
+	"runtime/metrics"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -105,16 +108,16 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 	began := time.Now()
 	told := began
 	var heapErr error
-	options.Progress = func(done time.Duration) {
+	options.Progress = func(done time.Duration, glance func() check.Glance) {
 		if time.Since(told) >= progressEvery {
 			told = time.Now()
-			f.cmd.PrintErrf("simulated %v of %v in %v\n", done, s.Duration.D(), time.Since(began).Round(time.Second))
+			f.cmd.PrintErrf("simulated %v of %v in %v, with %s: %v\n", done, s.Duration.D(), time.Since(began).Round(time.Second), memoryInUse(), glance())
 		}
 		if done == s.Duration.D().Truncate(time.Second)-time.Second {
 			heapErr = writeFile(f.heapProfile, pprof.WriteHeapProfile)
 		}
 	}
-	r, err := sim.Run(f.cmd.Context(), s, options)
+	r, err := playUntilInterrupted(f.cmd, s, options)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +128,29 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 		fmt.Fprintf(out, "counters %+v\nbytes beside the stream: %v\nwork %+v in %v\n", r.Extra["counters"], r.Extra["bytes"], r.Extra["work"], time.Since(began).Round(time.Millisecond))
 	}
 	return r, errors.Join(out.Flush(), heapErr)
+}
+
+// playUntilInterrupted reports on what was played before a signal, and counts that as a miss.
+func playUntilInterrupted(cmd *cobra.Command, s *scenario.Scenario, options sim.Options) (*report.Report, error) {
+	ctx := cmd.Context()
+	options.Interrupt = ctx.Done()
+	defer context.AfterFunc(ctx, func() {
+		signal.Reset(os.Interrupt)
+		cmd.PrintErrln("stopping, to report on what has been played; press Ctrl-C to quit at once")
+	})()
+	r, err := sim.Run(context.WithoutCancel(ctx), s, options)
+	if err == nil && r.DurationS < float64(s.Duration) {
+		r.Missed = append(r.Missed, fmt.Sprintf("the whole run: it was interrupted after %v s", r.DurationS))
+	}
+	return r, err
+}
+
+// memoryInUse says how much the program has from the system, and how much of that the last collection found in use.
+func memoryInUse() string {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	gb := func(i int) float64 { return float64(samples[i].Value.Uint64()) / 1e9 }
+	return fmt.Sprintf("%.1f GB (%.1f live)", gb(0)-gb(1), gb(2))
 }
 
 // treeFlags are the flags of every command that runs the simulator.

@@ -41,8 +41,10 @@ type Options struct {
 	Trace     *Trace
 	// Console, if not nil, is given each reading of the console of the origin that acts.
 	Console func(tree.OriginStatus)
-	// Progress, if not nil, is told of each simulated second.
-	Progress func(done time.Duration)
+	// Progress, if not nil, is told of each simulated second. It may call glance, which takes time in a large run.
+	Progress func(done time.Duration, glance func() check.Glance)
+	// Interrupt, once it is closed, ends the run at the next whole second. The report covers what was played.
+	Interrupt <-chan struct{}
 }
 
 // Trace asks for all that one process sends, receives and plays.
@@ -106,8 +108,9 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 				return nil, err
 			}
 			if s.Progress != nil {
-				s.Progress(second)
+				s.Progress(second, func() check.Glance { return s.checker.Glance(second) })
 			}
+			s.heedInterrupt(second + time.Second)
 			s.alterLines(second)
 			if second += time.Second; second%memoLife == 0 {
 				s.memo.clear()
@@ -117,6 +120,23 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	}
 	r := s.finish()
 	return r, r.Expect(sc.Expect)
+}
+
+// heedInterrupt moves the end of an interrupted run to a time that no host has reached.
+func (s *simulation) heedInterrupt(end time.Duration) {
+	select {
+	case <-s.Interrupt:
+	default:
+		return
+	}
+	if end >= s.end {
+		return
+	}
+	if s.horizon == s.end {
+		s.horizon = end
+	}
+	s.end = end
+	s.checker.CutShort(end)
 }
 
 func (s *simulation) alterLines(at time.Duration) {
