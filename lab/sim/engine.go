@@ -52,7 +52,7 @@ const (
 	hostsPerShard           = 200
 	// cachedHosts is how many nodes fit in a core's cache. Prefetching for so few only costs time.
 	cachedHosts  = 150
-	sparePerHost = 12 // events kept for reuse: a keyframe's worth
+	sparePerHost = 6 // events kept for reuse
 
 	never = time.Duration(math.MaxInt64 / 2)
 )
@@ -81,6 +81,9 @@ func (e *engine) init(sc *scenario.Scenario, workers int) {
 			outboxes: [2][][]letter{make([][]letter, len(e.shards)), make([][]letter, len(e.shards))},
 			traffic:  make([]check.Traffic, e.end/time.Second+1),
 		})
+	}
+	for _, sh := range e.shards {
+		sh.worker = e.workers[0]
 	}
 }
 
@@ -126,8 +129,9 @@ func (w *worker) newEvent() *event {
 
 // recycle takes an event back once its last letter has been played.
 func (w *worker) recycle(e *event) {
-	if e.letters--; e.letters == 0 && len(w.spare) < w.mostSpare {
-		e.packet.Msg, e.packet.Data.Bytes, e.packet.Data.Of, e.quic = nil, nil, nil, nil
+	e.letters--
+	if e.letters == 0 && len(w.spare) < w.mostSpare {
+		e.act, e.packet.Msg, e.packet.Data.Bytes, e.packet.Data.Of, e.quic = nil, nil, nil, nil, nil
 		w.spare = append(w.spare, e)
 	}
 }
@@ -179,7 +183,8 @@ func (e *engine) playShard(sh *shard, w *worker) {
 		m := &sh.mailboxes[place]
 		next := sh.hosts[place].play(m, min(e.now+min(m.leg, e.runAhead), e.horizon))
 		sh.due[place] = next + m.leg
-		if m.tidy(); next >= never {
+		m.tidy()
+		if next >= never {
 			m.letters = nil // a host that has left keeps no memory
 		}
 	}
@@ -205,6 +210,7 @@ func (e *engine) sortPost(sh *shard) {
 			l.at += sh.mailboxes[place].leg
 			sh.deliver(place, l)
 		}
+		clear(*outbox)
 		*outbox = (*outbox)[:0]
 	}
 }

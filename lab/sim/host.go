@@ -81,6 +81,7 @@ func (h *host) play(m *mailbox, until time.Duration) (next time.Duration) {
 			timer.advance()
 		case l.event.act != nil:
 			l.event.act()
+			h.shard.worker.recycle(l.event)
 		case l.landed:
 			on.hand(&l)
 		default:
@@ -102,5 +103,11 @@ func (h *host) crash(cause any) {
 // after has the host do something later.
 func (h *host) after(at time.Duration, act func()) {
 	h.sent++
-	h.shard.deliver(h.place, letter{at: at, from: h.id, count: h.sent, event: &event{act: act, onLine: h.onLine}})
+	h.shard.deliver(h.place, letter{at: at, from: h.id, count: h.sent, event: h.newAct(act)})
+}
+
+func (h *host) newAct(act func()) *event {
+	e := h.shard.worker.newEvent()
+	e.act, e.onLine, e.letters = act, h.onLine, 1
+	return e
 }

@@ -44,7 +44,10 @@ func (a *letter) before(b *letter) bool {
 	if a.at != b.at {
 		return a.at < b.at
 	}
-	return a.from < b.from || a.from == b.from && a.count < b.count
+	if a.from != b.from {
+		return a.from < b.from
+	}
+	return a.count < b.count || a.count == b.count && a.first < b.first
 }
 
 // An event is a packet on its way, or else an act.
@@ -60,45 +63,4 @@ type event struct {
 	size     int
 	quic     *quicmodel.Datagram // if it is the archive's; packet then has only its sender
 	packet   wire.Packet         // as the receiver gets it
-}
-
-// A mailbox is a line's events to come.
-type mailbox struct {
-	leg     time.Duration
-	letters []letter // in order
-	taken   int      // from the front, since the last tidy
-}
-
-func (m *mailbox) insert(l letter) {
-	m.letters = append(m.letters, l)
-	i := len(m.letters) - 1
-	for ; i > m.taken && l.before(&m.letters[i-1]); i-- {
-		m.letters[i] = m.letters[i-1]
-	}
-	m.letters[i] = l
-}
-
-func (m *mailbox) next() time.Duration {
-	if m.taken == len(m.letters) {
-		return never
-	}
-	return m.letters[m.taken].at
-}
-
-func (m *mailbox) take() letter {
-	m.taken++
-	return m.letters[m.taken-1]
-}
-
-// putBack returns the letter just taken, which is now due later.
-func (m *mailbox) putBack(l letter) {
-	i := m.taken - 1
-	for m.taken--; i+1 < len(m.letters) && m.letters[i+1].before(&l); i++ {
-		m.letters[i] = m.letters[i+1]
-	}
-	m.letters[i] = l
-}
-
-func (m *mailbox) tidy() {
-	m.letters, m.taken = m.letters[:copy(m.letters, m.letters[m.taken:])], 0
 }

@@ -89,7 +89,7 @@ const directorID check.HostID = -1
 func (s *simulation) onHost(id check.HostID, act func(*host)) {
 	h := s.host(id)
 	s.acts++
-	h.shard.deliver(h.place, letter{at: s.actAt, from: directorID, count: s.acts, event: &event{act: func() { act(h) }, onLine: h.onLine}})
+	h.shard.deliver(h.place, letter{at: s.actAt, from: directorID, count: s.acts, event: h.newAct(func() { act(h) })})
 }
 
 // onProcess does nothing to a process that has crashed.
