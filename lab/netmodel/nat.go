@@ -121,4 +121,5 @@ func (n *NAT) freePort(inner uint16, to Endpoint) (port uint16, ok bool) {
 func (n *NAT) sweep(now time.Duration) {
 	n.sweepAt = now + MappingLife
 	n.flows = slices.DeleteFunc(n.flows, func(f flow) bool { return f.expires <= now })
+	n.flows = append(n.few[:0], n.flows...) // a joiner has had many more
 }

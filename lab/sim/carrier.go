@@ -22,6 +22,8 @@ const (
 	maxHeld            = 6
 	openTimeout        = 6 * time.Second
 	idleTimeout        = 8 * time.Second
+	// sweepEvery is how often a carrier frees the links that have expired.
+	sweepEvery = 2 * time.Second
 	// A browser and a program try TCP after these waits.
 	browserTCPAfter, programTCPAfter = 400 * time.Millisecond, 1500 * time.Millisecond
 	// makeConnection is a browser's time before it sends anything. A STUN server tells it its port a round trip later.
@@ -42,7 +44,9 @@ type carrier struct {
 	traits nat.Traits
 	noUDP  bool
 	phone  bool // it takes RTP and answers on a data channel, as Safari must
-	links  []*link
+	// links has the busy ones in front. At most one for each address has not expired.
+	links   []*link
+	sweepAt time.Duration
 
 	firstProgram netip.Addr
 	probed       bool
@@ -88,8 +92,13 @@ func (c *carrier) Traits() nat.Traits { return c.traits }
 
 // at returns the link to an address, or nil.
 func (c *carrier) at(addr netip.AddrPort) *link {
-	for _, l := range c.links {
-		if l.addr == addr && !l.expired(c.p.host.now) {
+	now := c.p.host.now
+	if now >= c.sweepAt {
+		c.links, c.sweepAt = slices.DeleteFunc(c.links, func(l *link) bool { return l.expired(now) }), now+sweepEvery
+	}
+	for i, l := range c.links {
+		if l.addr == addr && !l.expired(now) {
+			c.links[i/2], c.links[i] = l, c.links[i/2]
 			return l
 		}
 	}
@@ -103,7 +112,7 @@ func (l *link) expired(now time.Duration) bool {
 func (c *carrier) add(addr netip.AddrPort) *link {
 	now := c.p.host.now
 	l := &link{addr: addr, began: now, sentAt: now, opened: never}
-	c.links = append(slices.DeleteFunc(c.links, func(l *link) bool { return l.expired(now) }), l)
+	c.links = append(c.links, l)
 	return l
 }
 
