@@ -68,10 +68,10 @@ func addSimFlags(cmd *cobra.Command) *simFlags {
 	return s
 }
 
-// A generous guess at a run's heap, in bytes.
+// A generous guess at a run's live heap, in bytes.
 const (
 	baseHeap      = 512 << 20
-	heapPerViewer = 100 << 10
+	heapPerViewer = 70 << 10
 )
 
 // progressEvery is how often a long run says how far it has come.

@@ -10,7 +10,13 @@ import (
 // memoryShare of the machine's memory is what a run tries to stay within, by collecting garbage more often.
 const memoryShare = 0.8
 
-// PrepareHeap readies the process for a run that may need so many bytes.
+// Garbage may fill garbageShare of the machine's memory before it is collected, within bounds that are percentages of the live heap.
+const (
+	garbageShare              = 0.125
+	leastGarbage, mostGarbage = 35, 300
+)
+
+// PrepareHeap readies the process for a run that may keep so many bytes in use.
 //
 // It asks for them to be on huge pages. A large run touches gigabytes at random, and on small pages
 // nearly every touch also misses the TLB. That takes address space only. If the kernel declines, the run is just slower.
@@ -19,10 +25,14 @@ func PrepareHeap(bytes int) {
 	if syscall.Sysinfo(&info) != nil {
 		return
 	}
-	limit := int64(memoryShare * float64(uint64(info.Totalram)*uint64(info.Unit)))
+	memory := float64(uint64(info.Totalram) * uint64(info.Unit))
+	limit, garbage := int64(memoryShare*memory), min(max(int64(100*garbageShare*memory/float64(bytes)), leastGarbage), mostGarbage)
 	// The advice stays with the addresses, which the heap reuses once they are free.
-	_ = syscall.Madvise(make([]byte, min(int64(bytes), limit)), syscall.MADV_HUGEPAGE)
+	_ = syscall.Madvise(make([]byte, min(int64(bytes)*(100+garbage)/100, limit)), syscall.MADV_HUGEPAGE)
 	runtime.GC()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(garbage))
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}
