@@ -196,7 +196,8 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
 	if intent.Feeds() {
 		m.Head, m.Want = u.parent.want(now)
-		m.Lead, m.Silent = u.monitor.lead, u.monitor.trouble == silent
+		// A parent that has told this node to go has not failed by falling silent, so its own slot is not free.
+		m.Lead, m.Silent = u.monitor.lead, u.monitor.trouble == silent && !u.finder.urgent
 		if intent == wire.Join {
 			m.Played = u.player.Played
 		}
