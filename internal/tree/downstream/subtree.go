@@ -10,6 +10,7 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
@@ -31,6 +32,7 @@ type Subtree struct {
 	ownWait  waitlist.Branch
 
 	totals  wire.Totals
+	evicted uint32 // of totals.Size, those who hang below a child that the upload does not feed, or are one
 	matcher promotion.Matcher
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
@@ -44,6 +46,9 @@ type Subtree struct {
 
 // Totals returns the figures of the last round.
 func (st *Subtree) Totals() wire.Totals { return st.totals }
+
+// Dependants returns how many viewers get the stream through the node, with itself. Evicted children must move in any case.
+func (st *Subtree) Dependants() uint32 { return max(1, st.totals.Size-min(st.evicted, st.totals.Size)) }
 
 // Fed returns the number of the node's own children that the totals include.
 func (st *Subtree) Fed() int { return st.children.count((*child).counts) }
@@ -86,7 +91,7 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	ch.summary, ch.rank = s, s.Rank
 	ch.noteWaiters(now, s)
 	nat.Describe(&ch.link.Peer.Contact, s.Self.Contact)
-	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint16(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
+	ch.rank.Size, ch.rank.Slots = min(s.Size, max(1, s.Rank.Size)), min(s.Rank.Slots, uint16(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
 	if st.children.distrusted.Has(ch.id()) {
 		ch.rank.Slots = 0
 	}
@@ -127,6 +132,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 		}
 	}
 	st.children.sort()
+	st.evicted = 0
 	for _, ch := range st.children.list {
 		if ch.counts() && !st.children.held(ch) {
 			t.Classes[nat.ClassOf(&ch.link.Peer.Contact)].Viewers++
@@ -136,6 +142,9 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 				below.Widest = min(below.Widest, tuning.ProbedSlots)
 			}
 			t.Add(&below)
+			if ch.lease.State() == ledger.Evicted {
+				st.evicted += below.Size
+			}
 		}
 	}
 	if st.totals = t; st.source.Behind(now) {

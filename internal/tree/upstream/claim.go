@@ -61,7 +61,7 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 	if c.u.parent.last.ID.IsZero() {
 		slots = c.reported(now, n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
-	size := max(1, c.u.down.Subtree.Totals().Size)
+	size := c.u.down.Subtree.Dependants()
 	hop := c.roundTrip
 	if n.Narrow { // it makes up each delay slowly, and passes that on
 		hop += tuning.MostQueueAllowed
