@@ -10,6 +10,10 @@ import (
 // smallTrails is about how much later than the full picture the small one is signed. Its leaves have that much less time to lend.
 const smallTrails = 1500 * time.Millisecond
 
+// originLends is how far the origin lets its leaves fall behind while it sends a small picture. Those who do not fit
+// can turn to that, so those who do are not brought so near a loss that they would turn to it too.
+const originLends = 2500 * time.Millisecond
+
 // mayTrail returns how far a leaf may fall behind this node. One that is far away needs more of its time for repairs and for a move.
 func (cs *Children) mayTrail(ch *child) time.Duration {
 	return cs.leafDelay - tuning.KeptTrips*tuning.Distance(ch.link.RTT)
@@ -35,6 +39,8 @@ func (cs *Children) updateCredit(now unit.Instant, source Source) {
 	cs.leafDelay = tuning.LeafLateness - source.Lateness(now)
 	if n.Small() {
 		cs.leafDelay -= smallTrails
+	} else if n.Twin != nil && n.Position.IsRoot() {
+		cs.leafDelay = min(cs.leafDelay, originLends)
 	}
 	cs.noteLateChild(now, source.Lateness(now))
 	if !n.Wanted() || n.Position.IsRoot() || cs.backlogged(now) || source.Late(now) {

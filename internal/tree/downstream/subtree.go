@@ -48,7 +48,12 @@ type Subtree struct {
 func (st *Subtree) Totals() wire.Totals { return st.totals }
 
 // Dependants returns how many viewers get the stream through the node, with itself. Evicted children must move in any case.
-func (st *Subtree) Dependants() uint32 { return max(1, st.totals.Size-min(st.evicted, st.totals.Size)) }
+func (st *Subtree) Dependants() uint32 {
+	if st.children.Len() > 0 && st.node.SlotsIn(st.node.Uplink.Capacity(), 1) == 0 {
+		return 1
+	}
+	return max(1, st.totals.Size-min(st.evicted, st.totals.Size))
+}
 
 // Fed returns the number of the node's own children that the totals include.
 func (st *Subtree) Fed() int { return st.children.count((*child).counts) }
