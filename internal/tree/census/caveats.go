@@ -1,8 +1,6 @@
 package census
 
 import (
-	"slices"
-
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
@@ -34,17 +32,23 @@ func (t *Total) Caveats(now unit.Instant, shown wire.People) (c Caveats) {
 
 // Unheard returns Caveats.Unheard for the people of several trees together, so that one who changes trees is not missed.
 func Unheard(now unit.Instant, shown uint32, trees ...*Total) uint32 {
-	var closed [RecentSeconds]uint32
-	var open [wire.MaxTallies]uint32
-	for _, t := range trees {
-		for i, people := range t.ledger.people {
-			closed[i] += people
+	most := shown
+	for age := range uint32(RecentSeconds + tuning.CountSeconds) {
+		var people uint32
+		for _, t := range trees {
+			people += t.countedIn(secondOf(now) - age)
 		}
-		for second := secondOf(now.Add(-tuning.CountLife)); second <= secondOf(now); second++ {
-			open[second%wire.MaxTallies] += everybody(t.tallyOf(second).People)
-		}
+		most = max(most, people)
 	}
-	return max(slices.Max(closed[:]), slices.Max(open[:]), shown) - shown
+	return most - shown
+}
+
+// countedIn returns all who were counted in a recent second.
+func (t *Total) countedIn(second uint32) uint32 {
+	if second < t.ledger.next {
+		return t.ledger.people[second%RecentSeconds]
+	}
+	return everybody(t.tallyOf(second).People)
 }
 
 func everybody(p wire.People) uint32 { return admitted(p) + p.Queued }

@@ -26,3 +26,20 @@ func TestPeopleWhoseCountsStopComingAreUnheardForAWhile(t *testing.T) {
 		}
 	}
 }
+
+// Each tree closes a second in a round of its own, so for a moment one has closed it and the other has not.
+func TestPeopleWhoChangeTreesAreNeverUnheard(t *testing.T) {
+	const all, changeAt = 40, 12
+	trees, children := []*Total{{}, {}}, []*Link{{}, {}}
+	for i := range 40 {
+		now := start.Add(time.Duration(i) * time.Second)
+		for number, total := range trees {
+			total.Settle(now, true)
+			if unheard := Unheard(now, all, trees...); unheard != 0 {
+				t.Errorf("after %d s and the round of tree %d, %d are unheard", i, number, unheard)
+			}
+		}
+		in := i / changeAt % 2
+		trees[in].Receive(now, children[in], &wire.Count{Tallies: []wire.Tally{{Second: secondOf(now), People: wire.People{Watching: all}}}})
+	}
+}

@@ -102,7 +102,10 @@ func PeopleOf(now unit.Instant, trees ...*Total) []wire.People {
 func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 
 func (t *Total) tallyOf(second uint32) wire.Tally {
-	p := *t.fromTree.of(second)
+	p := t.fromTree[second%wire.MaxTallies]
+	if p.Second != second {
+		p = wire.Tally{Second: second}
+	}
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
 		for i, count := range counts(&p) {
 			*count += rounded(d.counts[i])
