@@ -10,7 +10,7 @@ import (
 // This file has what package pictures needs to choose between the two pictures.
 
 // Forgo has the viewer give its place up and ask for none, or ask again.
-func (v *Viewer) Forgo(forgo bool) { v.up.Forgo(forgo) }
+func (v *Viewer) Forgo(now unit.Instant, forgo bool) { v.up.Forgo(now, forgo) }
 
 // LineIsSlow reports whether the viewer's line is thought too slow for the stream.
 func (v *Viewer) LineIsSlow(now unit.Instant) bool { return v.up.LineIsSlow(now) }

@@ -185,7 +185,8 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 // Status implements Node.
 func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
-	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
+	s.State, s.Lag = p.StateAt(now)
+	s.OriginNow, s.Played = p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
 	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()
 	s.Wait, s.Unanswered = v.up.Waiting(now)

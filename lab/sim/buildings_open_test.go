@@ -82,14 +82,12 @@ func TestScreensThatWaitOnAFullLineHearOfTheEnd(t *testing.T) {
 		servers: 2, small: true, crowd: `count = 20, per_line = 20, download_mbps = 2, lan = "apart", arrive_s = [5, 10]`,
 		faults: `{at_s = 40, do = "end", who = "origin"}`,
 	}
-	var seen error
-	for process := check.ProcID(22); process > 12 && seen == nil; process-- {
+	for process := check.ProcID(22); process > 12; process-- {
 		ended := timesOf(traceIn(t, room.scenario(t), process), "STATE ended")
 		if len(ended) == 0 || ended[0] > 55 {
-			seen = fmt.Errorf("the show ended at 40 s, and process %d said so at %.0f", process, ended)
+			t.Errorf("the show ended at 40 s, and process %d said so at %.0f", process, ended)
 		}
 	}
-	knownbug.Open(t, "A screen that waits because other screens have filled its line can go on saying so for half a minute or more after the show has ended.", seen)
 }
 
 func TestSettledBuildingsLeaveAnOriginWithoutEntryPeersAlone(t *testing.T) {

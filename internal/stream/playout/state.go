@@ -2,7 +2,12 @@
 // player gets: verified chunks in rising order, gaps, and a truthful state.
 package playout
 
-import "umbra/internal/stream/chunk"
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
 
 // State is what a viewer says of itself. The values are those of /played.
 type State string
@@ -26,4 +31,18 @@ type Sink interface {
 	Gap(from, to uint64)
 	// Play hands over a verified chunk. Numbers rise strictly.
 	Play(*chunk.Chunk)
+}
+
+// Aged brings a reported state and lag up to date, given the age of the newest chunk.
+// A process that is short of processor time may be asked for them before its player has had its turn.
+func Aged(state State, lag, age time.Duration) (State, time.Duration) {
+	if state == Live && age > MaxLag {
+		return Behind, age
+	}
+	return state, lag
+}
+
+// StateAt returns State and Lag, aged.
+func (p *Player) StateAt(now unit.Instant) (State, time.Duration) {
+	return Aged(p.state, p.Lag(now), now.Sub(p.began))
 }

@@ -49,9 +49,12 @@ type choice struct {
 // Showing returns what is on the screen, and why.
 func (v *Viewer) Showing(now unit.Instant) Showing {
 	s := Showing{State: v.screen.fullState, Lag: v.Full.Lag(now), Offered: v.Full.HearsOfSmall(), SavesData: v.saving()}
+	began, _ := v.Full.Began()
 	if v.screen.smallShows() {
 		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.told, v.viewer.Lag(now), v.reason(now)
+		began = v.screen.lastSmall.began
 	}
+	s.State, s.Lag = playout.Aged(s.State, s.Lag, now.Sub(began))
 	return s
 }
 
@@ -113,7 +116,7 @@ func (v *Viewer) choose(now unit.Instant) {
 		v.small != nil && v.screen.smallState == playout.Live && now.Sub(c.savingSince) >= tuning.HandOverTime
 	c.forgoes = v.saving() && v.Full.HearsOfSmall() && ready
 	c.forwent = c.forgoes || c.forwent && !v.screen.fullShows()
-	v.Full.Forgo(c.forgoes)
+	v.Full.Forgo(now, c.forgoes)
 }
 
 func (v *Viewer) began(picture chunk.Picture) (unit.Instant, time.Duration) {

@@ -286,3 +286,34 @@ func TestAViewerThatSavesDataTakesTheFullPictureOnceThereIsNoSmallOne(t *testing
 	h.run(15)
 	h.expect(chunk.Small, SavingData)
 }
+
+func TestAJoinerThatSavesDataNeverTakesAFullSlot(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.cutsFull = true
+	h.run(5.3)
+	h.cutsFull, h.viewer = false, NewViewer(h.now, h.viewer.cfg, eye{h.below, h, chunk.Full})
+	h.viewer.SaveData(h.now, true)
+	h.run(10)
+	h.expect(chunk.Small, SavingData)
+	if h.fullSlot != 0 {
+		t.Errorf("it held a full slot for %v", h.fullSlot)
+	}
+}
+
+// A process that is short of processor time may be asked for its status before its timer has had its turn.
+func TestAViewerThatHasNotRunDoesNotCallOldVideoLive(t *testing.T) {
+	for picture, save := range map[chunk.Picture]bool{chunk.Full: false, chunk.Small: true} {
+		t.Run(picture.String(), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.viewer.SaveData(h.now, save)
+			h.run(10)
+			later := h.now.Add(playout.MaxLag)
+			if s := h.viewer.Showing(later); s.Picture != picture || s.State != playout.Behind || s.Lag <= playout.MaxLag {
+				t.Errorf("it shows %+v", s)
+			}
+			if s := h.viewer.Status(later); s.State == playout.Live {
+				t.Errorf("it is live, with a lag of %v", s.Lag)
+			}
+		})
+	}
+}

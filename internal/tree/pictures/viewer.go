@@ -74,6 +74,9 @@ func (v *Viewer) Played() uint64 { return v.screen.shown }
 
 // Advance implements tree.Node.
 func (v *Viewer) Advance(now unit.Instant) unit.Instant {
+	if v.saving() && !v.choice.forgoes && !v.screen.admitted && v.cfg.Small != nil {
+		v.choose(now) // before it asks for the full place that an answer may just have offered
+	}
 	next := v.Full.Advance(now)
 	due := now.Sub(v.lookedAt) >= tuning.QuickRound || v.screen.fullState != v.saw
 	if due && v.cfg.Small != nil && !v.quitting {

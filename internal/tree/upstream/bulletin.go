@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
 
@@ -14,11 +15,11 @@ type news struct {
 	u        *Upstream
 	missed   time.Duration // for how long the stream has flowed without a fresh bulletin
 	patience time.Duration // zero until the bulletin has been missed for tuning.BulletinPatience
-	checkAt  unit.Instant  // zero unless checkOffer has a reason to ask
+	checkAt  unit.Instant  // zero unless keepInTouch has a reason to ask
 }
 
 func (w *news) round(now unit.Instant) {
-	w.checkOffer(now)
+	w.keepInTouch(now)
 	u, n := w.u, w.u.node
 	clock, newest := &u.player.Clock, n.Bulletins.Signed
 	switch {
@@ -35,11 +36,25 @@ func (w *news) round(now unit.Instant) {
 	}
 }
 
-// checkOffer asks whether there still is a small picture, if the viewer has given the full one up for that and does not get it.
-// An origin that has taken over may send none, and nobody would tell a viewer that asks for no place.
-func (w *news) checkOffer(now unit.Instant) {
+// pause returns how often a viewer that asks for no place, and gets neither picture, asks for news. It is zero for any other.
+// Nobody would tell such a viewer that the show has ended, or that an origin which has taken over sends no small picture.
+func (w *news) pause() time.Duration {
 	u, small := w.u, w.u.small()
-	if !u.rest.forgone || small == nil || showing(small.player.State()) {
+	switch {
+	case u.rest.forgone && small != nil && !showing(small.player.State()):
+		return tuning.OrphanRetry
+	case u.node.Small() || !u.rest.resting() && !u.indoors.StayIn || u.parent.link != nil || small != nil && small.parent.link != nil:
+		return 0
+	case u.player.State() == playout.Ended:
+		return tuning.EndedRetry
+	}
+	return tuning.EndedRetry / 2
+}
+
+// keepInTouch asks the origin for news at that pace.
+func (w *news) keepInTouch(now unit.Instant) {
+	u, pause := w.u, w.pause()
+	if pause == 0 {
 		w.checkAt = 0
 		return
 	}
@@ -50,7 +65,10 @@ func (w *news) checkOffer(now unit.Instant) {
 		u.timekeeper.due = now // only the signed time shows which run's bulletins to believe
 		u.asker.askOrigin(now, wire.ToHearNews)
 	}
-	w.checkAt = now.Add(tuning.OrphanRetry + u.asker.crowdDelay() + small.asker.crowdDelay())
+	w.checkAt = now.Add(pause + u.asker.crowdDelay())
+	if small := u.small(); small != nil {
+		w.checkAt = w.checkAt.Add(small.asker.crowdDelay())
+	}
 }
 
 // onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.

@@ -89,8 +89,13 @@ func (r *rest) withdraw(now unit.Instant) {
 	}
 }
 
-// Forgo has the viewer rest from its next round on, for as long as its user wants.
-func (u *Upstream) Forgo(forgo bool) { u.rest.forgone = forgo }
+// Forgo has the viewer rest, for as long as its user wants.
+func (u *Upstream) Forgo(now unit.Instant, forgo bool) {
+	u.rest.forgone = forgo
+	if forgo {
+		u.rest.round(now)
+	}
+}
 
 // LineIsSlow reports whether the viewer's line is thought too slow for the stream.
 func (u *Upstream) LineIsSlow(now unit.Instant) bool {

@@ -117,7 +117,7 @@ func (u *Upstream) countsInSmall(now unit.Instant) bool {
 	case small == nil:
 		return u.claim.newcomer() && u.HearsOfSmall() && now.Sub(u.asker.born) < tuning.QueuedAfter
 	case !u.player.Admitted():
-		return true
+		return u.player.State() != playout.Ended || showing(small.player.State())
 	}
 	return small.player.Admitted() && (!showing(u.player.State()) || u.rest.resting())
 }

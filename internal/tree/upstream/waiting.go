@@ -41,18 +41,19 @@ func (w *waiting) round(now unit.Instant) {
 
 // WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
+	state, _ := u.player.StateAt(now)
 	switch w := &u.waiting; {
 	case u.rest.forgone:
 		return ""
-	case u.indoors.StayIn && u.parent.link == nil && (u.player.State() == playout.Queued || u.player.State() == playout.Behind && u.indoors.Barred):
+	case u.indoors.StayIn && u.parent.link == nil && (state == playout.Queued || state == playout.Behind && u.indoors.Barred):
 		return u.indoors.waitCause()
-	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
+	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (state == playout.Queued || state == playout.Behind):
 		return ForDownload
-	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
+	case state == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
 		return ForRoom // its questions are answered, and there is no place
-	case u.player.State() == playout.Behind && u.shortfall.outpaced(now) && (u.node.Bulletins.Newest.Room > 0 || u.node.Position.Depth() == 1):
+	case state == playout.Behind && u.shortfall.outpaced(now) && (u.node.Bulletins.Newest.Room > 0 || u.node.Position.Depth() == 1):
 		return ForDownload // there may be too few senders to prove it, but it has the best parent or could have had another
-	case u.player.State() != playout.Queued:
+	case state != playout.Queued:
 		return ""
 	case u.parent.link == nil && u.asker.queued || u.parent.link != nil && (u.node.Position.OnTrial || u.lateness.holds()):
 		return ForRoom
