@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ const exportAhead = 32
 
 func newArchiveExport() *cobra.Command {
 	var flags pickFlags
-	var out, from, to, orderText string
+	var out, from, to, orderText, telescope string
 	cmd := &cobra.Command{
 		Use:   "export SOURCE --out FILE",
 		Short: "Write a span of the stream as one MP4 file, and report its gaps",
@@ -43,11 +44,17 @@ func newArchiveExport() *cobra.Command {
 			return flags.run(cmd, args, func(p *picked) error {
 				var first, last uint64
 				clocks := chain.ClocksOf(p.items)
-				p.items, first, last = want.cut(p.items)
+				oneTelescope := cmd.Flags().Changed("telescope")
+				if oneTelescope {
+					p.keepSentBy(telescope)
+				}
+				p.items, first, last = want.cutWithLate(p.items)
 				var notes []chain.Note
 				p.items, notes = chain.Part(p.items, clocks, order)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")
+				} else if len(p.items) == 0 && oneTelescope {
+					return fmt.Errorf("in that span, the archive has nothing that 'umbra send' has brought from the telescope %q", telescope)
 				} else if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
@@ -63,8 +70,20 @@ func newArchiveExport() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", "the first chunk: a `TIME` as in 2027-08-02T10:05 (UTC), or its number")
 	cmd.Flags().StringVar(&to, "to", "", "the last chunk: a `TIME`, or its number")
 	cmd.Flags().StringVar(&orderText, "order", "", "go by `time` or by number, if the two disagree about runs that never met")
+	cmd.Flags().StringVar(&telescope, "telescope", "", "write all that the telescope with this `NAME` has sent with umbra send, also while another stood in for it")
 	cmd.MarkFlagRequired("out")
 	return cmd
+}
+
+// keepSentBy leaves only the chunks from one telescope's senders.
+func (p *picked) keepSentBy(telescope string) {
+	isOthers := func(it catalogue.Item) bool {
+		tape := chain.RecordOf(it.Facts.Link).Tape
+		return tape.ID == 0 || tape.Telescope != chain.TelescopeSum(telescope)
+	}
+	for _, items := range []*[]catalogue.Item{&p.items, &p.doubts.Kept, &p.doubts.LeftOut} {
+		*items = slices.DeleteFunc(*items, isOthers)
+	}
 }
 
 // export writes the picked chunks, and reports as gaps the other numbers from first to last. It leaves out a chunk that is listed but cannot be fetched, and then fails.
@@ -86,7 +105,7 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 	}
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
-	var written []uint64
+	var written []chain.Place
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)
@@ -97,7 +116,7 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 			p.fail(it.Path(), f.err)
 			return nil
 		}
-		written = append(written, it.Seq)
+		written = append(written, it.Place())
 		return mp4.Add(it.Seq, f.Bytes())
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ var noteTexts = map[chain.Kind]string{
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
+	chain.Late:        "not seen live: their sender brought them later. The file has them in their place",
+	chain.Displaced:   "left out, because another telescope stood in for theirs. Give its name to --telescope to export them",
 	chain.MaybeOffAir: "kept, because by their dates they were on air. But their origin had not heard of an end, and it is unknown how the two origins' clocks compared",
 	chain.MaybeOnAir:  "left out, because by their dates they were off air. But it is unknown how the two origins' clocks compared. 'umbra archive get LINK stream' fetches them",
 }
@@ -52,15 +55,27 @@ func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error)
 }
 
 // reportGaps prints the numbers from first to last that were not written, and returns how many gaps they make.
-func (p *picked) reportGaps(written []uint64, first, last uint64) (gaps int) {
-	slices.Sort(written)
+// It passes over those at which a sender's own numbers show that no second is missing.
+func (p *picked) reportGaps(written []chain.Place, first, last uint64) (gaps int) {
+	// A chunk is joined to the file's ends too.
+	type joins struct{ before, after bool }
+	joined := map[uint64]joins{}
+	for i, at := range written {
+		isSent := !at.Sent().IsZero()
+		joined[at.Seq] = joins{isSent && (i == 0 || isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || isNextSecond(at, written[i+1]))}
+	}
 	next := first
-	for _, seq := range append(written, last+1) {
-		if seq > next {
+	for _, seq := range append(slices.Sorted(maps.Keys(joined)), last+1) {
+		if seq > next && !(joined[next-1].after && joined[seq].before) {
 			gaps++
 			p.flags.print(p.cmd, map[string]any{"event": "gap", "from": next, "to": seq - 1}, "gap: chunks %d to %d", next, seq-1)
 		}
 		next = seq + 1
 	}
 	return gaps
+}
+
+func isNextSecond(last, next chain.Place) bool {
+	a, b := last.Sent(), next.Sent()
+	return a.Tape == b.Tape && a.Number+1 == b.Number
 }

@@ -61,6 +61,33 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 	return inside, first, last
 }
 
+// cutWithLate is cut, and adds the seconds that senders brought later for the span's time. Their numbers are above all that was on air then.
+func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
+	inside, first, last = s.cut(show)
+	start, end := placeOf(show, s.first), placeOf(show, s.last)
+	if s.first == 0 && s.last == math.MaxUint64 || start.SentLate() || end.SentLate() {
+		return inside, first, last
+	}
+	isLate := func(it catalogue.Item) bool { return it.Place().SentLate() }
+	inside, first, last = s.cut(slices.DeleteFunc(slices.Clone(show), isLate))
+	if len(inside) == 0 {
+		return nil, 0, 0
+	}
+	const halfSecond = int64(time.Second / 2) // two chunks of one second are dated a little apart
+	if s.first != 0 {
+		s.from = inside[0].Time - halfSecond
+	}
+	if s.last != math.MaxUint64 {
+		s.to = inside[len(inside)-1].Time + halfSecond
+	}
+	for _, it := range show {
+		if isLate(it) && s.from <= it.Time && it.Time <= s.to {
+			inside = append(inside, it)
+		}
+	}
+	return catalogue.Order(inside), first, last
+}
+
 // placeOf returns the place of the chunk with a number, or zero.
 func placeOf(show []catalogue.Item, seq uint64) archived.Place {
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Seq == seq }); i >= 0 {

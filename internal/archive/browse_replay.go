@@ -71,9 +71,31 @@ func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSourc
 		Chunks      int          `json:"chunks"`
 		Unavailable int          `json:"unavailable"`
 		Notes       []chain.Note `json:"notes,omitempty"`
+		NotSeenLive []timeSpan   `json:"not_seen_live,omitempty"`
 		catalogue.CoverageReport
-	}{len(chunks), len(chunks) - len(playable), span.notes, span.report})
+	}{len(chunks), len(chunks) - len(playable), span.notes, notSeenLive(chunks), span.report})
 	return nil
+}
+
+// timeSpan is in Unix milliseconds.
+type timeSpan struct {
+	From int64 `json:"from_ms"`
+	To   int64 `json:"to_ms"`
+}
+
+// notSeenLive returns the times for which the show has chunks that viewers were not given.
+func notSeenLive(show []catalogue.Item) (spans []timeSpan) {
+	for i, it := range show {
+		if !it.Facts.Unseen {
+			continue
+		}
+		began := time.Unix(0, it.Time)
+		if i == 0 || !show[i-1].Facts.Unseen {
+			spans = append(spans, timeSpan{From: began.UnixMilli()})
+		}
+		spans[len(spans)-1].To = began.Add(time.Second).UnixMilli()
+	}
+	return spans
 }
 
 func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSource) error {

@@ -160,6 +160,7 @@ func (d *Director) apply() {
 	d.applyTelescopes()
 	informed := d.cfg.NewBroadcast || log.Synced || otherIsPresent(s) || time.Since(d.started) > hearWithin
 	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
+	d.Merge(newChoices(d.Decisions())...)
 	if open {
 		d.log.Write(d.Decisions(), log, d.parts.Archive.Record)
 	}

@@ -56,13 +56,18 @@ func (r Row) Place() Place {
 
 func (r Row) milliseconds() int64 { return time.Duration(r.At.Time).Milliseconds() }
 
+// extends reports whether the row may come after another in a stretch, whose rows all get the record of its ends.
+func (r Row) extends(last Row) bool {
+	return r.At.Follows(last.At) && (r.At.Link == last.At.Link || chain.RecordOf(r.At.Link).Tape == chain.RecordOf(last.At.Link).Tape)
+}
+
 // Stretches packs rows that are sorted by number. entry gives the signed entry of the row with that index.
 func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch, err error) {
 	var members [][]int        // the indexes of each stretch's rows
 	latest := map[string]int{} // the latest stretch of each run
 	for i, row := range rows {
 		s, found := latest[row.At.Run]
-		if !found || !row.At.Follows(rows[members[s][len(members[s])-1]].At) {
+		if !found || !row.extends(rows[members[s][len(members[s])-1]]) {
 			s, members = len(members), append(members, nil)
 			latest[row.At.Run] = s
 		}

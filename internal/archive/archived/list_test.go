@@ -13,6 +13,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/codec"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 var (
@@ -36,7 +39,7 @@ func rowsOf(run uint64, seqs ...uint64) (rows []archived.Row) {
 func listOf(signer ed25519.PrivateKey, has, named uint32, rows []archived.Row) archived.List {
 	point := archived.Checkpoint{Run: log, Serial: uint64(named), To: int64(named) * 1e9, Heads: archived.Heads{log: named}}
 	stretches, _ := archived.Stretches(rows, func(i int) ([]byte, error) {
-		file := catalogue.File{Name: rows[i].At.Name(), Seq: rows[i].At.Seq, Time: int64(rows[i].At.Time)}
+		file := catalogue.File{Name: rows[i].At.Name(), Seq: rows[i].At.Seq, Time: int64(rows[i].At.Time), Facts: catalogue.ChunkFacts{Link: rows[i].At.Link}}
 		return catalogue.Sign(signer, catalogue.Position{Run: log}, &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}), nil
 	})
 	return archived.List{Informed: true, Heads: archived.Heads{log: has}, Checkpoints: []archived.SignedCheckpoint{point.Sign(originKey, codec.Encode)}, Stretches: stretches}
@@ -117,6 +120,22 @@ func TestTheListsOfTwoOriginsMakeOneShow(t *testing.T) {
 	s := surveyOf(t, listOf(originKey, 3, 3, rowsOf(8, 1, 2, 3)), listOf(originKey, 3, 3, rowsOf(7, 2, 3, 4, 5)))
 	if got, want := s.Show(), slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5)); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAListKeepsWhichOfASendersSecondsEachChunkIs(t *testing.T) {
+	rows := rowsOf(7, 1, 2, 3, 4, 5, 6, chunk.Number(3, 1), chunk.Number(3, 2))
+	for i, second := range []uint32{1, 2, 3, 6, 7, 8, 4, 5} {
+		at := &rows[i].At
+		at.Time = rowsOf(7, uint64(second))[0].At.Time
+		at.Link = chain.Record{Late: at.Seq > 6, Tape: chain.TapeFor(at.Seq, sent.ID{Tape: 9, Number: second}, 0)}.Link()
+	}
+	var got []uint32
+	for _, row := range surveyOf(t, listOf(originKey, 3, 3, rows)).Show() {
+		got = append(got, row.At.Sent().Number)
+	}
+	if !slices.Equal(got, []uint32{1, 2, 3, 4, 5, 6, 7, 8}) {
+		t.Errorf("the show has the seconds %v", got)
 	}
 }
 

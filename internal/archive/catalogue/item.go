@@ -91,11 +91,12 @@ type Listing struct {
 	Seq          *uint64   `json:"seq,omitempty"`
 	Version      Standing  `json:"version,omitempty"`
 	OrderUnknown bool      `json:"order_unknown,omitempty"`
+	NotSeenLive  bool      `json:"not_seen_live,omitempty"`
 }
 
 // Listing describes the item.
 func (it Item) Listing() Listing {
-	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil, it.Standing, it.OrderUnknown}
+	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil, it.Standing, it.OrderUnknown, it.Facts.Unseen}
 	if it.Entry.Telescope == Stream {
 		l.Seq = &it.Seq
 	}

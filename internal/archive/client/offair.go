@@ -62,7 +62,7 @@ func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
 	})
 	unaware := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, e.clocks) })
 	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
-		return off.Touches(at.Time, time.Second) && !followsReopening(at, off)
+		return off.Touches(at.Time, time.Second) && !wasJudged(at, off)
 	})
 	return reported || unaware || unseen
 }
@@ -76,10 +76,11 @@ func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, see
 	return inDoubt, seemsOff
 }
 
-// followsReopening reports whether a chunk's record shows that the stretch was over when it was made. The log may have lost that decision.
-func followsReopening(at chain.Place, off offair.Stretch) bool {
+// wasJudged reports whether a chunk's record shows that it is not from a stretch. Either it follows a reopening, which the log
+// may have lost, or a sender brought it to an origin that knew of the stretch.
+func wasJudged(at chain.Place, off offair.Stretch) bool {
 	known := chain.RecordOf(at.Link).KnownEnd
-	return off.From < known && known <= at.Time
+	return off.From < known && known <= at.Time || off.From <= known && at.SentLate()
 }
 
 // lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.

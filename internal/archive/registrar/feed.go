@@ -12,6 +12,7 @@ import (
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -39,14 +40,17 @@ type Feed struct {
 	saved  atomic.Pointer[chunk.Chunk]
 	newest atomic.Uint64 // the number of the last chunk that it got
 	run    atomic.Uint64 // and its run
-	lost   atomic.Int64
-	played atomic.Pointer[chunk.SliceHeader]
+	// newestLate is the highest number of a run that goes only to the archive. Those count for neither of the above.
+	newestLate atomic.Uint64
+	lost       atomic.Int64
+	played     atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
 
 	unknown unknown
 	unsaved unsavedChunks
 	offAir  offAir
+	sent    sentSeconds
 }
 
 type queuedChunk struct {
@@ -106,8 +110,14 @@ func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true},
 func (f *Feed) Unshown(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c}, maxQueued*3/4) }
 
 func (f *Feed) add(c queuedChunk, room int) {
-	f.newest.Store(c.Seq)
-	f.run.Store(c.Run)
+	record := chain.RecordOf(c.Link)
+	f.sent.hold(c.Chunk, record)
+	if record.Late {
+		f.newestLate.Store(max(f.newestLate.Load(), c.Seq))
+	} else {
+		f.newest.Store(c.Seq)
+		f.run.Store(c.Run)
+	}
 	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
 	if len(f.chunks) < room {
 		select {

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/offair"
@@ -30,7 +31,7 @@ type offAir struct {
 // The slicer has judged the rest itself.
 type stretch struct {
 	offair.Missed
-	newest uint64
+	newest, newestLate uint64
 }
 
 // wordWithin is how soon the other origin's decisions come, once this one has woken or its line is back.
@@ -40,7 +41,7 @@ const wordWithin = 2 * time.Second
 func (f *Feed) OffAir(off offair.Missed) {
 	f.offAir.mu.Lock()
 	defer f.offAir.mu.Unlock()
-	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load()})
+	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load(), f.newestLate.Load()})
 }
 
 func (o *offAir) all() []stretch {
@@ -119,7 +120,11 @@ func (s *stream) stretchesWith(item *spooled) []stretch {
 	return slices.DeleteFunc(slices.Clone(s.feed.offAir.all()), func(o stretch) bool {
 		made := unit.Instant(f.Time)
 		sameClock := o.Clock == 0 || f.Name == catalogue.ChunkName(o.Clock, f.Seq)
-		unseen := f.Facts.Unseen && (inherited || f.Seq <= o.newest) && o.Touches(made, item.span())
+		newest := o.newest
+		if chain.RecordOf(f.Facts.Link).Late {
+			newest = o.newestLate
+		}
+		unseen := f.Facts.Unseen && (inherited || f.Seq <= newest) && o.Touches(made, item.span())
 		return !sameClock || !(unseen || o.Has(o.Clock, chunk.Moment{Seq: f.Seq, Time: made}))
 	})
 }

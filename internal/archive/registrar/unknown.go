@@ -59,7 +59,7 @@ func (s *stream) findEarlierRuns(from catalogue.Heads) (reached catalogue.Heads)
 	err := s.Catalogue.Search(from, chunks, func(_ catalogue.Signed, items []catalogue.Item) bool {
 		for _, it := range items {
 			run, seq, ok := catalogue.ParseChunkName(it.Name)
-			if ok && run != s.feed.run.Load() {
+			if ok && run != s.feed.run.Load() && !it.Place().SentLate() { // the disk has no record of a late run
 				s.feed.showEarlier(seq)
 			}
 		}

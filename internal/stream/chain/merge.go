@@ -34,7 +34,7 @@ func (m *merger) add(r *run) {
 		n := &r.seconds[i]
 		switch position := n.slot.position; {
 		case position == unplaced && n.Unseen && (!r.late || earlier.hasNoHole(n)) && earlier.displaces(n):
-			m.notes.add(Unaired, n.Seq)
+			m.noteUnaired(n)
 		case position == unplaced:
 			fresh = append(fresh, n)
 		case position >= from:
@@ -48,6 +48,13 @@ func (m *merger) add(r *run) {
 	}
 	m.weave(old, fresh, r, own)
 	r.date() // the next run has gone by these dates, and not by those that pair has moved
+}
+
+// noteUnaired names a chunk that is left out, unless withTapes will decide on it.
+func (m *merger) noteUnaired(s *second) {
+	if s.sent.IsZero() {
+		m.notes.add(Unaired, s.Seq)
+	}
 }
 
 // unplaced is the position of a slot that is not in the show yet.
@@ -134,7 +141,7 @@ func (m *merger) keep(l *slot, stretch []*second, r *run, own calendar) {
 	s := l.twins[0]
 	if l.taken != r && !r.late && r.beside(s.run) && !r.continues(s) {
 		if !l.seen && !s.run.late && own.displaces(s) {
-			m.notes.add(Unaired, s.Seq)
+			m.noteUnaired(s)
 			return
 		}
 		if len(stretch) > 0 && s.at.Add(s.length/2) > stretch[0].at && slices.ContainsFunc(stretch, s.mayDiffer) {

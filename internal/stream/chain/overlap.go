@@ -50,7 +50,7 @@ func (s *second) beginsWithin(other *second) bool {
 
 // mayDiffer reports whether two chunks that are no twins may be of different sources. Either no count links them, or it gives both the same first picture.
 func (s *second) mayDiffer(other *second) bool {
-	return s.reel.first != other.reel.first || s.reel == other.reel
+	return !s.sameTelescope(other) && (s.reel.first != other.reel.first || s.reel == other.reel)
 }
 
 // beginsBefore reports whether the chunk's first picture comes before that of another run's chunk, by the counts and by the dates.

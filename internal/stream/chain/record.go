@@ -32,6 +32,8 @@ type Record struct {
 	CorrectedFrom unit.Instant
 	// KnownEnd is the date of the last end or reopening that the origin had heard of, or zero.
 	KnownEnd unit.Instant
+	// Tape is zero unless the chunk is from a sender.
+	Tape Tape
 }
 
 // Meeting says that the clock of another run is so far ahead.
@@ -47,8 +49,7 @@ func (r *Record) Meet(m Meeting) {
 	}
 }
 
-// A record is a list of fields: a tag, a byte for the length, and the value. A reader skips the tags that it does
-// not know. So a later version can add, for example, the identity that a sender has given to the second.
+// A record is a list of fields: a tag, a byte for the length, and the value. A reader skips the tags that it does not know.
 const (
 	tagAfter = 1 + iota
 	tagMeeting
@@ -56,6 +57,7 @@ const (
 	tagLate
 	tagCorrectedFrom
 	tagKnownEnd
+	tagTape
 )
 
 // Link returns the record as a chunk carries it.
@@ -78,6 +80,9 @@ func (r Record) Link() chunk.Link {
 	if r.KnownEnd != 0 {
 		add(tagKnownEnd, binary.BigEndian.AppendUint64(nil, uint64(r.KnownEnd)))
 	}
+	if r.Tape.ID != 0 {
+		add(tagTape, r.Tape.bytes())
+	}
 	return chunk.Link(link)
 }
 
@@ -91,6 +96,8 @@ func RecordOf(link chunk.Link) (r Record) {
 			r.After, _ = binary.Uvarint(value)
 		case tag == tagMeeting && len(value) > 8:
 			r.Met = append(r.Met, Meeting{binary.BigEndian.Uint64(value), milliseconds(value[8:])})
+		case tag == tagTape && len(value) == tapeBytes:
+			r.Tape = tapeOf(value)
 		case tag == tagLate:
 			r.Late = true
 		case tag == tagCorrection:

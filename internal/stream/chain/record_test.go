@@ -37,6 +37,11 @@ func TestARecordIsReadAsItWasWritten(t *testing.T) {
 	if got := RecordOf(link); !reflect.DeepEqual(got, want) || len(link) > chunk.MaxLink*7/8 {
 		t.Errorf("got %+v from %d bytes, want %+v", got, len(link), want)
 	}
+	want.Tape = Tape{1 << 63, 1 << 31, 7}
+	link = want.Link() + fromALaterVersion
+	if got := RecordOf(link); !reflect.DeepEqual(got, want) || len(link) > chunk.MaxLink {
+		t.Errorf("with a tape, got %+v from %d bytes", got, len(link))
+	}
 }
 
 func FuzzRecordOf(f *testing.F) {

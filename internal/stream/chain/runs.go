@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
 )
 
 // A second is one chunk, while the show is put together.
@@ -20,6 +21,10 @@ type second struct {
 	length time.Duration
 	slot   *slot
 	reel   reel
+	// These are for a chunk from a sender.
+	sent      sent.ID
+	telescope uint32
+	inShow    bool
 }
 
 // A run is the chunks of one epoch.
@@ -37,6 +42,9 @@ type run struct {
 
 func (r *run) first() *second { return &r.seconds[0] }
 func (r *run) last() *second  { return &r.seconds[len(r.seconds)-1] }
+
+// isSentLate reports whether the run has only seconds that their IDs give a place.
+func (r *run) isSentLate() bool { return r.late && !r.first().sent.IsZero() && !r.last().sent.IsZero() }
 
 // runsOf parts chunks that are sorted by number, and dates them as their records say.
 func runsOf(seconds []second, clocks Clocks) (runs []*run) {

@@ -22,6 +22,10 @@ const (
 	Unaired Kind = "unaired"
 	// Rivals is for chunks that are left out because another run has used their numbers.
 	Rivals Kind = "rivals"
+	// Late is for a sender's seconds that came too late for viewers. They are in their place.
+	Late Kind = "not-seen-live"
+	// Displaced is for a sender's seconds that are left out, because another telescope stood in for that one.
+	Displaced Kind = "displaced"
 	// MaybeOffAir is for chunks whose origin had not heard of an end, and whose clock was never compared for sure with the one that dated it.
 	// By their dates they were on air, so they are kept.
 	MaybeOffAir Kind = "maybe-off-air"
@@ -79,7 +83,8 @@ func Part[C Placed](chunks []C, clocks Clocks, order Order) (show []C, _ []Note)
 
 func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
 	var m merger
-	runs := runsOf(m.withUniqueNumbers(places), clocks)
+	all := m.withUniqueNumbers(places)
+	runs := slices.DeleteFunc(runsOf(all, clocks), (*run).isSentLate)
 	keepTogether(runs)
 	if order == ByDate {
 		slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.clock.root.began, b.clock.root.began) })
@@ -91,7 +96,7 @@ func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
 		}
 		m.add(r)
 	}
-	chosen := withoutCovered(choose(m.show))
+	chosen := m.withTapes(withoutCovered(choose(m.show)), all)
 	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
 		m.noteRepeats(chosen)
 	}
@@ -103,12 +108,16 @@ func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
 func (m *merger) withUniqueNumbers(places []Place) []second {
 	seconds := make([]second, 0, len(places))
 	var last Place
+	var tape Tape
 	for i, p := range places {
 		if i > 0 && p.Seq <= last.Seq+1 && !p.Follows(last) {
 			m.notes.add(Rivals, p.Seq)
 			continue
 		}
-		seconds, last = append(seconds, second{Place: p, index: i}), p
+		if p.Link != last.Link {
+			tape = RecordOf(p.Link).Tape
+		}
+		seconds, last = append(seconds, second{Place: p, index: i, sent: tape.Second(p.Seq), telescope: tape.Telescope}), p
 	}
 	return seconds
 }
@@ -118,7 +127,7 @@ func (m *merger) noteRepeats(chosen []*second) {
 	latest := map[uint32]int{}
 	for i, n := range chosen {
 		before, again := latest[n.Print]
-		if s := chosen[before]; again && n.Print != 0 && !n.run.hasMet(s.run) && !chunk.SameOrigin(s.Seq, n.Seq) {
+		if s := chosen[before]; again && n.Print != 0 && n.sent.IsZero() && !n.run.hasMet(s.run) && !chunk.SameOrigin(s.Seq, n.Seq) {
 			m.notes.add(Repeat, n.Seq)
 		}
 		latest[n.Print] = i

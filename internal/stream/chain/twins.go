@@ -43,6 +43,8 @@ func (l *slot) add(n *second) {
 func twins(s, n *second, apart time.Duration) bool {
 	samePlace := s.samePlace(n)
 	switch {
+	case !s.sent.IsZero() && !n.sent.IsZero():
+		return s.sent == n.sent
 	case s.Print == 0 || n.Print == 0: // the first three releases recorded no pictures
 		return samePlace && n.CountsLike(s.Moment)
 	case s.Print == n.Print: // only places or dates tell the seconds of a still picture apart

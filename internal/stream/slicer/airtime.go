@@ -62,6 +62,12 @@ func (a *airtime) coversAll(st Start, made unit.Instant, span time.Duration) boo
 	return a.covers(made.Add(-st.Lead), st.Lead+span)
 }
 
+// OnAir is coversAll for a second that a sender has kept. Its date is true, however late it comes.
+func OnAir(decided offair.Stretches, st Start, span time.Duration) bool {
+	a := airtime{decided: decided}
+	return a.coversAll(st, st.Made, min(span, longestChunk))
+}
+
 // span returns how long a whole chunk took to make.
 func (s *Slicer) span(whole []byte) time.Duration {
 	if s.cfg.Span != nil {

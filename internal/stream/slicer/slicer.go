@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 const (
@@ -168,7 +169,7 @@ func (s *Slicer) noteStart(now unit.Instant, st Start) {
 
 // header returns that of the chunk with the next number.
 func (s *Slicer) header(st Start) chunk.Header {
-	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made, Link: s.link()}
+	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made, Link: s.link(st.Sent, chain.TelescopeSum(st.Telescope))}
 	if st.Keyframe {
 		h.Flags |= chunk.Keyframe
 	}
@@ -178,9 +179,10 @@ func (s *Slicer) header(st Start) chunk.Header {
 	return h
 }
 
-// link returns the run's record.
-func (s *Slicer) link() chunk.Link {
+// link returns the run's record for the chunk with the next number.
+func (s *Slicer) link(second sent.ID, telescope uint32) chunk.Link {
 	record := *s.Record
+	record.Tape = chain.TapeFor(s.numbers.seq, second, telescope)
 	record.After, record.Late = s.numbers.after, s.cfg.Succeeds != nil && s.cfg.Succeeds.late
 	return record.Link()
 }

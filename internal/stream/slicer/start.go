@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/sent"
 )
 
 // Start is what the source says of a chunk that begins.
@@ -37,6 +38,9 @@ type Start struct {
 	OwnRhythm bool
 	// Unseen says that no viewer is there to get it.
 	Unseen bool
+	// Sent is zero unless the chunk is a sender's second, or the start of one. Telescope is then that sender's.
+	Sent      sent.ID
+	Telescope string
 }
 
 const (

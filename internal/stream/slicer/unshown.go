@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -40,7 +41,9 @@ func (s *Slicer) endHidden() {
 
 // number gives a hidden chunk the next number.
 func (s *Slicer) number(c *openChunk) {
-	c.header.Seq, c.header.Link, c.whole = s.numbers.seq, s.link(), nil
+	tape := chain.RecordOf(c.header.Link).Tape
+	link := s.link(tape.Second(c.header.Seq), tape.Telescope)
+	c.header.Seq, c.header.Link, c.whole = s.numbers.seq, link, nil
 	s.numbers.next()
 }
 

@@ -63,9 +63,12 @@ const (
 // MarkedKind is that of a time which a marker has had.
 const MarkedKind = "marked"
 
+// ChosenKind is that of a time at which a telescope was chosen, or went on air.
+const ChosenKind = "chosen"
+
 // isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
 func isHistory(kind string) bool {
-	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind
+	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind || kind == ChosenKind
 }
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.

@@ -66,6 +66,19 @@ func (s Set) OffAir() (stretches offair.Stretches) {
 	return stretches
 }
 
+// Undated returns the time of which OffAir may be wrong, because a signed slice has shown that the set lacks an end or a reopening.
+func (s Set) Undated() offair.Stretches {
+	end := s.Get(End)
+	ended, shownAt := s.Ended()
+	switch {
+	case ended == (end.Value != ""):
+		return nil
+	case ended:
+		return offair.Stretches{{From: end.At, To: unit.Never}}
+	}
+	return offair.Stretches{{From: end.At, To: shownAt}}
+}
+
 // withClock adds a clock to a value, unless it is zero.
 func withClock(value string, clock uint64) string {
 	if clock == 0 {

@@ -86,10 +86,11 @@ type Broadcaster struct {
 	service service
 
 	record      chain.Record
-	signedRun   uint64       // the last clock under which this node has begun a run
-	reserved    uint64       // the last number of its latest epoch
-	heardCounts chunk.Counts // the last that an asker has proved, which a whole crowd may bring
-	missedEpoch uint32       // the last in which it has archived seconds that the other origin missed
+	signedRun   uint64                     // the last clock under which this node has begun a run
+	reserved    uint64                     // the last number of its latest epoch
+	heardCounts chunk.Counts               // the last that an asker has proved, which a whole crowd may bring
+	missedEpoch uint32                     // the last in which it has archived seconds that the other origin missed
+	lateRuns    map[uint64]*slicer.LateRun // by tape
 
 	takeovers  int
 	releasedAt unit.Instant // when this node last released a chunk

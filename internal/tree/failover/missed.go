@@ -12,18 +12,25 @@ func (b *Broadcaster) archiveMissed(now unit.Instant) {
 	if b.cfg.Unshown == nil || b.clock.run == 0 || !b.partner.present(now) || !b.partner.agrees() {
 		return
 	}
-	cfg := &b.cfg
 	for _, plan := range b.Feed.buffer.Missed(b.offAir()) {
 		plan.Epoch = b.highestEpoch()
-		s := slicer.New(now, slicer.Config{
-			Signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, Run: b.clock.run, Seed: b.random.Uint64(), Backup: cfg.Backup,
-			Succeeds: plan, Began: cfg.Began, Restarted: true, Rate: cfg.Rate, Span: cfg.Span,
-			Reserve:   func(seq uint64) { b.missedEpoch = chunk.EpochOf(seq) },
-			OnUnshown: cfg.Unshown,
-		})
+		cfg := b.lateConfig()
+		cfg.Succeeds = plan
+		s := slicer.New(now, cfg)
 		s.Record = &b.record
 		s.SetOffAir(now, b.offAir())
 		s.Resume(now)
+	}
+}
+
+// lateConfig is for a run that goes only to the archive.
+func (b *Broadcaster) lateConfig() slicer.Config {
+	cfg := &b.cfg
+	return slicer.Config{
+		Signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, Run: b.clock.run, Seed: b.random.Uint64(), Backup: cfg.Backup,
+		Began: cfg.Began, Restarted: true, Rate: cfg.Rate, Span: cfg.Span,
+		Reserve:   func(seq uint64) { b.missedEpoch = chunk.EpochOf(seq) },
+		OnUnshown: cfg.Unshown,
 	}
 }
 

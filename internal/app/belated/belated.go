@@ -1,0 +1,154 @@
+// Package belated is an origin's way into the archive for a sender's seconds that viewers did not get.
+//
+// A sender deletes a second that is unwanted, and it cannot be taken again. So that answer waits until
+// the origin is sure to have all decisions from that time.
+package belated
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"umbra/internal/app/director"
+	"umbra/internal/app/peer"
+	"umbra/internal/archive"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
+	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
+)
+
+const (
+	// settledAfter is how long the director may take to note that a telescope has gone on air.
+	settledAfter = 3 * time.Second
+	// toldWithin is how long keepers may take to bring a decision of an origin that does not answer.
+	toldWithin = 10 * time.Second
+)
+
+// Archive implements sent.Archive.
+type Archive struct {
+	Peer *peer.Peer
+	Keep *archive.Origin
+}
+
+// Fates implements sent.Archive.
+func (a Archive) Fates(seconds []sent.Second) []sent.Fate {
+	fates := make([]sent.Fate, len(seconds))
+	a.judge(func(j judge) {
+		for i, s := range seconds {
+			fates[i] = j.fate(s)
+		}
+	})
+	return fates
+}
+
+// AddLate implements sent.Archive. It does nothing with a second that is no longer wanted, and the sender asks again.
+func (a Archive) AddLate(s sent.Second, data []byte) error {
+	keyframe, err := check(s, data)
+	if err != nil {
+		return fmt.Errorf("second %d: %w", s.Number, err)
+	}
+	var signed *chunk.Chunk
+	data = slices.Clone(data)
+	a.judge(func(j judge) {
+		if j.fate(s) == sent.Wanted {
+			start := j.start(s)
+			start.Keyframe = keyframe
+			signed = j.node.SignLate(j.local, start, s.Span, data)
+		}
+	})
+	if signed != nil {
+		a.Keep.Save(signed)
+		a.Keep.Unshown(signed)
+	}
+	return nil
+}
+
+// check refuses a chunk that is not the second which it is said to be.
+func check(s sent.Second, data []byte) (keyframe bool, err error) {
+	if len(data) > chunk.MaxSize {
+		return false, fmt.Errorf("a chunk may have at most %d bytes", chunk.MaxSize)
+	}
+	content, err := media.Parse(data)
+	if err != nil {
+		return false, err
+	}
+	if s.IsZero() || media.PicturesOf(data).Count != s.Pictures {
+		return false, errors.New("its chunk does not match its description")
+	}
+	return content.Settings != nil, nil
+}
+
+// judge calls use under the peer's lock, unless the origin has yet to catch up with its archive.
+func (a Archive) judge(use func(judge)) {
+	log, logOpen := a.Keep.DecisionLog()
+	seconds, open := a.Keep.SentSeconds()
+	if !logOpen || !open {
+		return
+	}
+	// These may wait for the disk, and the stream must not.
+	j := judge{archive: seconds, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
+	var logged []decision.Decision
+	for _, s := range log.Settings {
+		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind {
+			logged = append(logged, d)
+		}
+	}
+	a.Peer.DoOrigin(func(node *failover.Broadcaster, local unit.Instant) {
+		set := node.Decisions()
+		lacksEnd := slices.ContainsFunc(logged, func(d decision.Decision) bool { return d.Key == decision.End && d.At > set.Get(d.Key).At })
+		if !lacksEnd {
+			j.node, j.local, j.choices = node, local, director.ChoicesAmong(append(logged, set.All()...))
+			use(j)
+		}
+	})
+}
+
+// A judge has all that decides a second's fate, as of one moment.
+type judge struct {
+	node    *failover.Broadcaster
+	local   unit.Instant
+	archive archive.SentSeconds
+	choices director.Choices
+	// These say how the archive is.
+	closed, recovering, hearsKeepers bool
+}
+
+func (j judge) start(s sent.Second) slicer.Start {
+	return slicer.Start{Made: j.node.Date(j.local.Add(-time.Since(s.Made))), Lead: s.Lead, Sent: s.ID, Telescope: s.Telescope}
+}
+
+func (j judge) fate(s sent.Second) sent.Fate {
+	if fate := j.archive.FateOf(s); fate != sent.Wanted {
+		return fate
+	}
+	start := j.start(s)
+	onAir, known := j.node.WasOnAir(start, s.Span)
+	wanted := onAir && j.wasChosen(s, start.Made)
+	switch {
+	case wanted && !j.closed:
+		return sent.Wanted
+	case !wanted && known && j.isSureOf(start.Made.Add(s.Span)):
+		return sent.Unwanted
+	}
+	return sent.Unknown
+}
+
+// wasChosen reports whether the show wanted a second's telescope for all of it. It wants one in reserve only while it has no other picture.
+func (j judge) wasChosen(s sent.Second, made unit.Instant) bool {
+	standing := min(j.choices.StandingOf(s.Telescope, made), j.choices.StandingOf(s.Telescope, made.Add(s.Span)))
+	return standing == director.Chosen || standing == director.InReserve && !j.archive.HadPicture(made)
+}
+
+// isSureOf reports whether the origin has all decisions up to some time, from the other origin or else from keepers.
+func (j judge) isSureOf(at unit.Instant) bool {
+	age := j.node.Date(j.local).Sub(at)
+	if age < settledAfter || j.recovering {
+		return false
+	}
+	return j.node.DecisionsKnownUntil() >= at || age >= toldWithin && j.hearsKeepers
+}

@@ -1,0 +1,75 @@
+package director
+
+// Which telescopes the show wanted at each time in the past. A sender may bring its seconds hours later.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/tree/decision"
+)
+
+// newChoices returns lasting copies of the latest cut and of what last went on air, if the set lacks them. Both origins make the same.
+func newChoices(set decision.Set) (copies []decision.Decision) {
+	for _, d := range []decision.Decision{set.Get(cutKey), set.Get(onAirKey)} {
+		d.Key, d.Value = decision.KeyOf(decision.ChosenKind, fmt.Sprint(d.Key, d.At)), string(d.Key)+":"+d.Value
+		if d.Basis == decision.Decided && decision.Compare(d, set.Get(d.Key)) > 0 {
+			copies = append(copies, d)
+		}
+	}
+	return copies
+}
+
+// A choice is a cut by the operator, or a telescope going on air.
+type choice struct {
+	at        unit.Instant
+	isCut     bool
+	telescope string
+}
+
+// Choices are in the order of their times.
+type Choices []choice
+
+// ChoicesAmong picks them from decisions in any order. The archive's log has older ones than a set keeps.
+func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
+	for _, d := range slices.SortedFunc(slices.Values(decisions), decision.Compare) {
+		if d.Key.Kind() == decision.ChosenKind {
+			key, telescope, _ := strings.Cut(d.Value, ":")
+			choices = append(choices, choice{d.At, decision.Key(key) == cutKey, telescope})
+		}
+	}
+	return choices
+}
+
+// Standing is what a telescope was to the show at some time.
+type Standing int
+
+// The standings, from the lowest.
+const (
+	// PassedOver says that the operator had chosen another.
+	PassedOver Standing = iota
+	// InReserve says that the operator had chosen none yet, and only others had been on air.
+	InReserve
+	// Chosen says that the operator had last cut to it, or that it had been on air since that cut. Another may have stood in for it.
+	Chosen
+)
+
+// StandingOf returns a telescope's at some time. Before the first choice, as at an origin with one input, all are Chosen.
+func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
+	standing := Chosen
+	for i, c := range choices {
+		switch {
+		case c.at > at:
+			return standing
+		case strings.EqualFold(c.telescope, telescope):
+			standing = Chosen
+		case c.isCut:
+			standing = PassedOver
+		case i == 0:
+			standing = InReserve
+		}
+	}
+	return standing
+}

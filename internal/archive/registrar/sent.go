@@ -1,0 +1,145 @@
+package registrar
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
+)
+
+const (
+	// underWayFor is how long a chunk may take from the feed into the catalogue, or into the spool's queue.
+	underWayFor = 2 * liveTimeout
+	// airedWithin is how far from a time a chunk may begin, and still show that there was a picture then.
+	airedWithin = 2 * time.Second
+)
+
+// sentSeconds knows what has become of senders' seconds. It is only in memory: the catalogue has all that is final, and a
+// second that is brought twice is in the show once. The zero value is ready for concurrent use.
+type sentSeconds struct {
+	mu       sync.Mutex
+	held     map[sent.ID]heldSecond
+	archived map[sent.ID]uint8 // how many pictures
+	aired    map[int64]bool    // by airedSlot, of chunks from any source
+
+	reading     sync.Mutex // it guards what follows
+	read        catalogue.Heads
+	unannounced []catalogue.Item
+}
+
+// heldSecond is the longest chunk of a second that this process has been given.
+type heldSecond struct {
+	name     string
+	pictures uint8
+	askedAt  time.Duration // first, or last while it was in the spool's queue; in node time
+}
+
+func airedSlot(at unit.Instant) int64 { return int64(at) / int64(airedWithin) }
+
+// lock also makes the maps.
+func (s *sentSeconds) lock() {
+	s.mu.Lock()
+	if s.held == nil {
+		s.held, s.archived, s.aired = map[sent.ID]heldSecond{}, map[sent.ID]uint8{}, map[int64]bool{}
+	}
+}
+
+// hold notes a chunk that is on its way to keepers.
+func (s *sentSeconds) hold(c *chunk.Chunk, record chain.Record) {
+	id, pictures := record.Tape.Second(c.Seq), uint8(0)
+	if !id.IsZero() {
+		pictures = media.PicturesOf(c.Bytes()).Count
+	}
+	s.lock()
+	defer s.mu.Unlock()
+	if !record.Late {
+		s.aired[airedSlot(c.Time)] = true
+	}
+	if !id.IsZero() && pictures >= s.held[id].pictures {
+		s.held[id] = heldSecond{name: catalogue.ChunkName(c.Run, c.Seq), pictures: pictures}
+	}
+}
+
+func (s *sentSeconds) noteArchived(it catalogue.Item) {
+	record := chain.RecordOf(it.Facts.Link)
+	id := record.Tape.Second(it.Seq)
+	s.lock()
+	defer s.mu.Unlock()
+	if !record.Late {
+		s.aired[airedSlot(unit.Instant(it.Time))] = true
+	}
+	if id.IsZero() {
+		return
+	}
+	s.archived[id] = max(s.archived[id], it.Facts.Count)
+	if s.held[id].pictures <= it.Facts.Count {
+		delete(s.held, id)
+	}
+}
+
+// ReadSent takes the entries that have come since its last call, for FateOf and HadPicture.
+func (r *Registrar) ReadSent() error {
+	s := &r.stream.feed.sent
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	settle := func(it catalogue.Item) bool {
+		settled := !r.unannounced.has(it.Entry)
+		if settled {
+			s.noteArchived(it)
+		}
+		return settled
+	}
+	s.unannounced = slices.DeleteFunc(s.unannounced, settle)
+	heads := r.Catalogue.Heads()
+	chunks, _ := catalogue.Filter{Telescope: catalogue.Stream}.Matcher()
+	err := r.Catalogue.Search(s.read, chunks, func(_ catalogue.Signed, items []catalogue.Item) bool {
+		s.unannounced = append(s.unannounced, slices.DeleteFunc(items, settle)...)
+		return true
+	})
+	if err == nil {
+		s.read = heads
+	}
+	return err
+}
+
+// FateOf returns sent.Archived or sent.Held, or sent.Wanted if this origin lacks some of a second's pictures.
+func (r *Registrar) FateOf(second sent.Second) sent.Fate {
+	s := &r.stream.feed.sent
+	s.lock()
+	defer s.mu.Unlock()
+	held, isHeld := s.held[second.ID]
+	switch {
+	case s.archived[second.ID] >= max(1, second.Pictures):
+		return sent.Archived
+	case !isHeld || held.pictures < second.Pictures:
+		return sent.Wanted
+	case held.askedAt == 0 || r.stream.spool.holds(held.name):
+		held.askedAt = r.Now()
+		s.held[second.ID] = held
+	case r.Now()-held.askedAt > underWayFor:
+		delete(s.held, second.ID)
+		return sent.Wanted
+	}
+	return sent.Held
+}
+
+// HadPicture reports whether the show had any source at about some time.
+func (r *Registrar) HadPicture(at unit.Instant) bool {
+	s := &r.stream.feed.sent
+	s.lock()
+	defer s.mu.Unlock()
+	return s.aired[airedSlot(at)] || s.aired[airedSlot(at)-1]
+}
+
+// ReachesQuorum reports whether enough keepers answer to archive anything. They would tell of the other origin's decisions.
+func (r *Registrar) ReachesQuorum() bool {
+	present, _ := r.View(nil)
+	return areQuorum(placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != r.Machine }))
+}

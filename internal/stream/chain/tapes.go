@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"umbra/internal/stream/sent"
+)
+
+// This file has the last word on seconds from senders. Whatever the runs say, the show has each of them at most once, as its
+// longest chunk and in its tape's order. One is left out only where the show has another source.
+
+// withTapes takes the show that the runs give, and all chunks.
+func (m *merger) withTapes(show []*second, all []second) []*second {
+	tapes, best := tapesOf(show, all)
+	for _, tape := range tapes {
+		show = inTapeOrder(show, tape, best)
+	}
+	// If several telescopes have pictures for a hole, it goes to the one that was on air before it.
+	for _, tape := range tapes {
+		show = filled(show, tape, true)
+	}
+	for _, tape := range tapes {
+		show = filled(show, tape, false)
+		for _, s := range tape {
+			if !s.inShow {
+				m.notes.add(Displaced, s.Seq)
+			} else if s.run.late {
+				m.notes.add(Late, s.Seq)
+			}
+		}
+	}
+	return show
+}
+
+// tapesOf returns the best chunk for each second, both by tapes and by IDs. Of equal ones, it takes the show's.
+func tapesOf(show []*second, all []second) (tapes [][]*second, best map[sent.ID]*second) {
+	best = map[sent.ID]*second{}
+	consider := func(s *second) {
+		if old := best[s.sent]; !s.sent.IsZero() && (old == nil || s.Count > old.Count) {
+			best[s.sent] = s
+		}
+	}
+	for _, s := range show {
+		consider(s)
+	}
+	for i := range all {
+		consider(&all[i])
+	}
+	indexes := map[uint64]int{}
+	for i := range all {
+		s := &all[i]
+		if best[s.sent] != s {
+			continue
+		}
+		if _, known := indexes[s.sent.Tape]; !known {
+			indexes[s.sent.Tape], tapes = len(tapes), append(tapes, nil)
+		}
+		tapes[indexes[s.sent.Tape]] = append(tapes[indexes[s.sent.Tape]], s)
+	}
+	for _, tape := range tapes {
+		slices.SortStableFunc(tape, func(a, b *second) int { return cmp.Compare(a.sent.Number, b.sent.Number) })
+	}
+	return tapes, best
+}
+
+// inTapeOrder gives the places that a tape has in the show to the best chunks of those seconds, once each and in order.
+func inTapeOrder(show, tape []*second, best map[sent.ID]*second) (ordered []*second) {
+	var places []int
+	for _, s := range show {
+		if s.sent.Tape != tape[0].sent.Tape {
+			ordered = append(ordered, s)
+		} else if !best[s.sent].inShow {
+			best[s.sent].inShow = true
+			places, ordered = append(places, len(ordered)), append(ordered, nil)
+		}
+	}
+	for _, s := range tape {
+		if s.inShow {
+			ordered[places[0]], places = s, places[1:]
+		}
+	}
+	return ordered
+}
+
+// filled adds a tape's other seconds where the show has room for them. If onlyOnward, each must continue the one before it.
+func filled(show, tape []*second, onlyOnward bool) (full []*second) {
+	for _, n := range tape {
+		for len(show) > 0 && show[0] != n && (n.inShow || show[0].sent.Tape != n.sent.Tape && n.after(show[0]) >= 0) {
+			full, show = append(full, show[0]), show[1:]
+		}
+		if n.inShow {
+			full, show = append(full, n), show[1:]
+			continue
+		}
+		last, next := full[max(0, len(full)-1):], show[:min(1, len(show))]
+		wanted := !onlyOnward || slices.ContainsFunc(last, n.continuesTape)
+		n.inShow = wanted && !slices.ContainsFunc(last, n.liesUnder) && !slices.ContainsFunc(next, n.runsInto)
+		if n.inShow {
+			full = append(full, n)
+		}
+	}
+	return append(full, show...)
+}
+
+// after returns how much later than another chunk this one began. Clocks that have not met are taken to agree.
+func (s *second) after(other *second) time.Duration {
+	if s.run.hasMet(other.run) {
+		return s.at.Sub(other.at)
+	}
+	return s.Time.Sub(other.Time)
+}
+
+func (s *second) continuesTape(last *second) bool {
+	return s.sent.Tape == last.sent.Tape && s.sent.Number == last.sent.Number+1
+}
+
+func (s *second) sameTelescope(other *second) bool {
+	return !s.sent.IsZero() && !other.sent.IsZero() && s.telescope == other.telescope
+}
+
+// liesUnder reports whether another source's chunk, which began before this one, lasts to its middle.
+func (s *second) liesUnder(last *second) bool {
+	return !s.sameTelescope(last) && s.after(last)+s.length/2 < last.length
+}
+
+// runsInto reports whether another source's chunk begins before this one's middle, or could not be decoded after it.
+func (s *second) runsInto(next *second) bool {
+	return !s.sameTelescope(next) && (next.after(s) < s.length/2 || !next.Keyframe)
+}

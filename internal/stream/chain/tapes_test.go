@@ -1,0 +1,113 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
+)
+
+// tapeRun returns one epoch's chunks. "A3" is second 3 of telescope A, and "a3" its start. "X3" is from no sender. All have the same pictures.
+func tapeRun(epoch uint32, late bool, seconds string) (run []Place) {
+	for i, word := range strings.Fields(seconds) {
+		telescope := strings.ToUpper(word[:1])
+		id, pictures := sent.ID{Tape: uint64(telescope[0])}, media.Pictures{Print: 1, Count: 30}
+		fmt.Sscan(word[1:], &id.Number)
+		at := chunk.Moment{Seq: chunk.Number(epoch, uint32(100+i)), Time: unit.Instant(1e18).Add(time.Duration(id.Number) * time.Second)}
+		if telescope == "X" {
+			id, pictures.Print = sent.ID{}, 2+id.Number
+		} else if telescope != word[:1] {
+			pictures.Count = 10
+		}
+		record := Record{Late: late, Tape: TapeFor(at.Seq, id, TelescopeSum(telescope))}
+		run = append(run, Place{Moment: at, Run: "7", Keyframe: true, Unseen: late, Pictures: pictures, Link: record.Link()})
+	}
+	return run
+}
+
+// tapeShow returns the show in the same words, with a star for each chunk that was not seen live, and how many chunks are displaced.
+func tapeShow(chunks []Place) (words string, displaced uint64) {
+	show, notes := showOf(chunks, clocksOf(chunks), ByNumber)
+	for _, s := range show {
+		word := fmt.Sprintf(" %c%d", cmp.Or(s.Sent().Tape, 'X'), s.Time.Sub(1e18).Round(time.Second)/time.Second)
+		if s.Count < 30 {
+			word = strings.ToLower(word)
+		}
+		if s.Unseen {
+			word += "*"
+		}
+		words += word
+	}
+	for _, n := range notes {
+		if n.Kind == Displaced {
+			displaced += n.To - n.From + 1
+		}
+	}
+	return strings.TrimSpace(words), displaced
+}
+
+func TestASendersLateSecondsTakeTheirPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		live, backup string
+		late         []string
+		want         string
+		displaced    uint64
+	}{
+		"in a hole":                  {live: "A1 a2 A5", late: []string{"A2 A3 A4"}, want: "A1 A2* A3* A4* A5"},
+		"before and after the show":  {live: "A2", late: []string{"A1 A3"}, want: "A1* A2 A3*"},
+		"brought to both origins":    {live: "A1 A5", late: []string{"A1 A2 A3", "A3 A4 A5"}, want: "A1 A2* A3* A4* A5"},
+		"brought out of order":       {live: "A1 A5", late: []string{"A4", "A2", "A3"}, want: "A1 A2* A3* A4* A5"},
+		"around a takeover":          {live: "A1 a2", backup: "A2 a3 A6", late: []string{"A3 A4 A5"}, want: "A1 A2 A3* A4* A5* A6"},
+		"aired twice":                {live: "A1 a2 A2 A3", want: "A1 A2 A3"},
+		"another telescope stood in": {live: "A1 a2 B4 B5 A6", late: []string{"A2 A3 A4 A5"}, want: "A1 A2* A3* B4 B5 A6", displaced: 2},
+		"a plain encoder stood in":   {live: "A1 X3 X4", late: []string{"A2 A3 A4"}, want: "A1 A2* X3 X4", displaced: 2},
+		"two have the hole":          {live: "B1 A2 B5", late: []string{"B3 B4", "A3 A4"}, want: "B1 A2 A3* A4* B5", displaced: 2},
+		"a tape that never aired":    {live: "A1 C4", late: []string{"B2 B3"}, want: "A1 B2* B3* C4"},
+	} {
+		chunks := append(tapeRun(1, false, c.live), tapeRun(2, false, c.backup)...)
+		for i, late := range c.late {
+			chunks = append(chunks, tapeRun(uint32(3+i), true, late)...)
+		}
+		if got, displaced := tapeShow(chunks); got != c.want || displaced != c.displaced {
+			t.Errorf("%s: the show is %s, and %d chunks are displaced", name, got, displaced)
+		}
+	}
+}
+
+func TestTheShowHasEachOfASendersSecondsOnceHoweverTheRunsLie(t *testing.T) {
+	const seconds = 20
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var chunks []Place
+		var want []string
+		for n := range seconds {
+			want = append(want, fmt.Sprint("A", n+1))
+		}
+		whole := random.Uint32N(5)
+		for epoch := range uint32(5) {
+			var words []string
+			for _, word := range want[random.IntN(seconds):] {
+				words = append(words, []string{word, word, word, strings.ToLower(word), ""}[random.IntN(5)])
+			}
+			run := tapeRun(epoch+1, random.IntN(3) == 0, strings.Join(words[:1+random.IntN(len(words))], " "))
+			if epoch == whole {
+				run = tapeRun(epoch+1, true, strings.Join(want, " "))
+			}
+			clock := fmt.Sprint(random.IntN(2))
+			for _, p := range run {
+				p.Run, p.Keyframe, p.Time = clock, random.IntN(2) == 0, p.Time.Add(time.Duration(random.IntN(800)-400)*time.Millisecond)
+				chunks = append(chunks, p)
+			}
+		}
+		if got, _ := tapeShow(chunks); strings.ReplaceAll(got, "*", "") != strings.Join(want, " ") {
+			t.Fatalf("with seed %d, the show is %s", seed, got)
+		}
+	}
+}

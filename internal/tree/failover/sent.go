@@ -1,0 +1,41 @@
+package failover
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
+)
+
+// This file has what a Broadcaster does with seconds that a sender brings too late for viewers.
+
+// maxLateRuns is more tapes than all telescopes deliver at once.
+const maxLateRuns = 64
+
+// Date returns the broadcast's time at some time of the machine.
+func (b *Broadcaster) Date(local unit.Instant) unit.Instant { return local.Add(b.clock.offset) }
+
+// WasOnAir judges a second that is dated in the broadcast's time. Only the origin that acts can tell,
+// and not for a time in which it knows from peers alone that the broadcast was ended or reopened.
+func (b *Broadcaster) WasOnAir(st slicer.Start, span time.Duration) (onAir, known bool) {
+	known = b.duty() == wire.Acting && slicer.OnAir(b.cfg.Decisions.Undated(), st, span)
+	return known && slicer.OnAir(b.offAir(), st, span), known
+}
+
+// SignLate returns such a second as a chunk for the archive, or nil unless it WasOnAir.
+func (b *Broadcaster) SignLate(local unit.Instant, st slicer.Start, span time.Duration, whole []byte) *chunk.Chunk {
+	if onAir, _ := b.WasOnAir(st, span); !onAir {
+		return nil
+	}
+	if b.lateRuns == nil || len(b.lateRuns) > maxLateRuns {
+		b.lateRuns = map[uint64]*slicer.LateRun{}
+	}
+	if !b.lateRuns[st.Sent.Tape].Takes(b.clock.run, st.Sent) {
+		b.lateRuns[st.Sent.Tape] = slicer.NewLateRun(b.wake(local), b.lateConfig(), b.highestEpoch())
+	}
+	// Readers take the correction with the highest number for the latest, so only the live run may carry one.
+	return b.lateRuns[st.Sent.Tape].Sign(chain.Record{Met: b.record.Met, KnownEnd: b.record.KnownEnd}, st, whole)
+}
