@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/net/wire"
@@ -17,10 +18,12 @@ type eviction struct {
 
 // judgeEvictions finds those for which another place existed. Only the whole record shows that.
 func (c *Checker) judgeEvictions() {
+	// Most of a large crowd never has a free slot.
+	places := slices.DeleteFunc(slices.Clone(c.procs), func(p *process) bool { return len(p.roomy) == 0 && (p.small == nil || len(p.small.roomy) == 0) })
 	for _, relay := range c.procs {
 		for _, t := range relay.tracks() {
 			for _, e := range t.evictions {
-				if place := c.placeFor(e, relay, t.picture); place != NoProc {
+				if place := c.placeFor(e, relay, t.picture, places); place != NoProc {
 					t.violate(invariant.SentAway, e.at, "it sent process %d away, though process %d had a free slot for it throughout its search", e.child, place)
 				}
 			}
@@ -28,16 +31,16 @@ func (c *Checker) judgeEvictions() {
 	}
 }
 
-// placeFor returns a relay that could have taken the child at any time in its search, or NoProc.
+// placeFor returns one of the places that could have taken the child at any time in its search, or NoProc.
 // A child that has gone by itself has lost nothing, and a slot under a rival origin is no place.
 // No search can try every relay of a large audience, so there only an eviction that cost the child a second is judged.
-func (c *Checker) placeFor(e eviction, from *process, picture chunk.Picture) ProcID {
+func (c *Checker) placeFor(e eviction, from *process, picture chunk.Picture, places []*process) ProcID {
 	child, search := c.procs[e.child], span{e.at - tuning.MoveTime, e.at}
-	if child.trackOf(picture).parentAt(e.at) != from.id || !child.wasSound(search) || c.runningAt(e.at) >= tuning.SmallAudience && !c.cost(e, picture) {
+	if child.trackOf(picture).parentAt(e.at) != from.id || !child.wasSound(search) || !c.cost(e, picture) && c.audienceIsLarge(e.at) {
 		return NoProc
 	}
 	root := c.rootOf(from, picture, e.at)
-	for _, p := range c.procs {
+	for _, p := range places {
 		if picture == chunk.Small && p.small == nil || len((spans{search}).minus(p.trackOf(picture).roomy)) > 0 {
 			continue
 		}
@@ -49,13 +52,17 @@ func (c *Checker) placeFor(e eviction, from *process, picture chunk.Picture) Pro
 	return NoProc
 }
 
-func (c *Checker) runningAt(at time.Duration) (count int) {
+func (c *Checker) audienceIsLarge(at time.Duration) bool {
+	count := 0
 	for _, p := range c.procs {
 		if p.life.from <= at && at < p.life.to {
 			count++
 		}
+		if count >= tuning.SmallAudience {
+			return true
+		}
 	}
-	return count
+	return false
 }
 
 // cost reports whether the child lost one of the seconds that it was waiting for when it was sent away.
