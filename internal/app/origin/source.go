@@ -86,7 +86,7 @@ func (f *feed) BeginChunk(st ingest.Start) {
 			node.Feed.Connected()
 		}
 		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, Held: st.Held, Unread: st.Unread, Burst: st.Burst, After: st.After, Unsure: st.Early,
-			OwnRhythm: st.OwnRhythm, Lead: st.Lead})
+			OwnRhythm: st.OwnRhythm, Lead: st.Lead, Sent: st.Sent, Telescope: st.Telescope})
 	})
 }
 
