@@ -90,6 +90,9 @@ func (t *Tape) Begin(pass Pass, st Start) {
 	t.start, t.parts, t.pictures, t.sound = st, 0, 0, nil
 	t.open = pass.Valid() && (st.Keyframe || !st.Break) && !(t.displaced && in.sending.Load())
 	if t.open && t.session == nil {
+		if in.current != nil && !in.sending.Load() {
+			in.dismiss() // it is likely this sender before its restart, so the operator need not hear of a takeover
+		}
 		t.session, t.displaced = in.newSession(context.Background(), pass.source, func() {}), false
 		t.session.key, t.session.lastAt = pass.key, time.Now()
 		in.attach(t.session)

@@ -6,9 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/quic-go/quic-go"
 
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/bounded"
@@ -30,13 +29,13 @@ const (
 // connection is one that an origin has let in.
 type connection struct {
 	*sender
-	quic                   *quic.Conn
-	ctx                    context.Context // ends with it
-	port                   *socket.Socket
-	addr                   netip.AddrPort
-	control, live, archive *quic.Stream
-	welcome                uplink.Welcome
-	tasks                  sync.WaitGroup
+	*strand                           // the first
+	ctx               context.Context // ends with that
+	port              *socket.Socket
+	addr              netip.AddrPort
+	toLive, toArchive *uplink.Spreader
+	tasks             sync.WaitGroup
+	leaving           atomic.Bool
 
 	mu          sync.Mutex
 	pong        uplink.Pong // the newest
@@ -45,6 +44,7 @@ type connection struct {
 	readings    []reading
 	best        reading // the one of them with the shortest round trip
 	unconfirmed []sentStep
+	strands     []*strand
 }
 
 // reading compares the origin's clock with the tape's. It is wrong by at most half of its round trip.
@@ -56,33 +56,48 @@ type sentStep struct {
 	came time.Time
 }
 
-func (c *connection) start() {
-	for _, task := range []func() error{c.ping, c.readPongs, c.sendLive, c.settle} {
-		c.tasks.Go(func() {
-			err := task()
-			c.cfg.Log.Debug("a connection has ended", "origin", c.addr, "reason", err)
-			c.quic.CloseWithError(uplink.Done, "")
-		})
+func (s *sender) newConnection(first *strand, port *socket.Socket, addr netip.AddrPort) *connection {
+	ctx := first.quic.Context()
+	c := &connection{sender: s, strand: first, ctx: ctx, port: port, addr: addr, toLive: uplink.NewSpreader(ctx), toArchive: uplink.NewSpreader(ctx)}
+	c.hear(first.welcome.Pong)
+	return c
+}
+
+// start begins to send. It opens as many strands as the line has needed before.
+func (c *connection) start(strands int) {
+	c.use(c.strand)
+	for _, task := range []func() error{c.ping, c.readPongs, c.sendLive, c.settle, func() error { return c.widen(strands) }} {
+		c.spawn(task)
 	}
 }
 
-func (c *connection) close(code quic.ApplicationErrorCode) {
-	c.quic.CloseWithError(code, "")
+// spawn starts a task whose end is the connection's.
+func (c *connection) spawn(task func() error) {
+	c.tasks.Go(func() {
+		err := task()
+		c.cfg.Log.Debug("a connection has ended", "origin", c.addr, "strands", len(c.strandsInUse()), "reason", err)
+		c.hangUp()
+	})
+}
+
+func (c *connection) close() {
+	c.hangUp()
 	c.tasks.Wait()
 	c.port.Close()
 }
 
 // leave closes the connection once the console has the sender's last figures.
 func (c *connection) leave() {
+	c.leaving.Store(true)
 	for began := c.now(); c.answers() && c.state().Asked < began && c.now().Sub(began) < farewellTime; {
 		wait.For(c.ctx, pingEvery/4)
 	}
-	c.close(uplink.Leaving)
+	c.close()
 }
 
 func (c *connection) ping() (err error) {
 	for ; err == nil; wait.For(c.ctx, pingEvery) {
-		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(c.spool.Status())})
+		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(c.spool.Status()), Leaving: c.leaving.Load()})
 	}
 	return err
 }

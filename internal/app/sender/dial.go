@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quic-go/quic-go"
-
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/socket"
@@ -32,11 +30,11 @@ func (s *sender) dial(ctx context.Context, to netip.AddrPort, needless func() bo
 	// The first result is the cause with which dialling ends.
 	dialling, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
-	won := make(chan *connection, 1)
+	won := make(chan *strand, 1)
 	var tries sync.WaitGroup
 	for began := time.Now(); dialling.Err() == nil && !needless() && time.Since(began) < portLife; wait.For(dialling, s.dialPause()) {
 		tries.Go(func() {
-			c, err := s.connect(dialling, port, to)
+			first, err := s.openStrand(dialling, port, to, 0)
 			if isRefusal(err) {
 				finish(err)
 			}
@@ -44,17 +42,17 @@ func (s *sender) dial(ctx context.Context, to netip.AddrPort, needless func() bo
 				return
 			}
 			select {
-			case won <- c:
+			case won <- first:
 				finish(nil)
 			default:
-				c.quic.CloseWithError(uplink.Done, "")
+				first.hangUp()
 			}
 		})
 	}
 	finish(nil)
 	tries.Wait()
 	if len(won) > 0 {
-		return <-won, nil
+		return s.newConnection(<-won, port, to), nil
 	}
 	port.Close()
 	if why := context.Cause(dialling); isRefusal(why) {
@@ -84,48 +82,4 @@ func openPort(to netip.AddrPort) (*socket.Socket, error) {
 		local = netip.AddrPortFrom(to.Addr(), 0).String()
 	}
 	return socket.ListenQUIC(local)
-}
-
-// connect makes one try: the handshake, in which the origin proves its key, and the Hello, in which the sender does.
-func (s *sender) connect(ctx context.Context, port *socket.Socket, to netip.AddrPort) (*connection, error) {
-	conn, err := uplink.Dial(ctx, port.QUIC(), to, s.cfg.Link.Key)
-	if err != nil {
-		return nil, uplink.Explain(err)
-	}
-	hangUp := func() { conn.CloseWithError(uplink.Done, "") }
-	keep := context.AfterFunc(ctx, hangUp)
-	c := &connection{sender: s, quic: conn, ctx: conn.Context(), port: port, addr: to}
-	err = c.greet()
-	keep()
-	if err != nil {
-		hangUp()
-		return nil, uplink.Explain(err)
-	}
-	return c, nil
-}
-
-func (c *connection) greet() error {
-	// Their order is also their priority.
-	for urgency, stream := range []**quic.Stream{&c.control, &c.live, &c.archive} {
-		opened, err := c.quic.OpenStream()
-		if err != nil {
-			return err
-		}
-		opened.SetPriority(int8(urgency), false)
-		*stream = opened
-	}
-	proof, err := uplink.Proof(c.quic, c.cfg.Key)
-	if err != nil {
-		return err
-	}
-	asked := c.now()
-	if err := uplink.Write(c.control, uplink.Hello{Version: uplink.Version, Tape: c.spool.Tape(), Proof: proof}); err != nil {
-		return err
-	}
-	c.welcome, err = uplink.Read[uplink.Welcome](c.control, uplink.SmallMessage)
-	if err == nil {
-		c.welcome.Pong.Asked = asked
-		c.hear(c.welcome.Pong)
-	}
-	return err
 }

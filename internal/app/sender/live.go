@@ -41,7 +41,7 @@ func (c *connection) sendLive() error {
 		if step.Start != nil {
 			step.Made = step.Made.Add(c.ahead())
 		}
-		if err := uplink.Write(c.live, step); err != nil {
+		if err := uplink.Write(c.toLive, step); err != nil {
 			return err
 		}
 	}

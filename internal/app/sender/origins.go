@@ -99,7 +99,7 @@ func (s *sender) stayConnected(ctx context.Context, a *address) {
 		next, err := s.dial(ctx, a.addr, current.answers)
 		switch {
 		case next != nil:
-			current = s.adopt(a, next)
+			current = s.adopt(a, next, current)
 		case err != nil:
 			s.origins.noteRefusal(a, err)
 			wait.For(ctx, refusedWait)
@@ -112,7 +112,7 @@ func (s *sender) stayConnected(ctx context.Context, a *address) {
 }
 
 // adopt puts a new connection to use, unless its origin answers at another address. It returns the one that is in use.
-func (s *sender) adopt(a *address, c *connection) *connection {
+func (s *sender) adopt(a *address, c, last *connection) *connection {
 	s.spool.Claim(spool.Owner{Broadcast: s.cfg.Link.ID(), Telescope: strings.ToLower(c.welcome.Telescope)})
 	o := &s.origins
 	o.mu.Lock()
@@ -120,15 +120,19 @@ func (s *sender) adopt(a *address, c *connection) *connection {
 	o.admitted, a.refusal = true, nil
 	for _, other := range o.addresses {
 		if other != a && other.conn.answers() && other.conn.welcome.Process == c.welcome.Process {
-			go c.close(uplink.Done)
+			go c.close()
 			return other.conn
 		}
 	}
 	if a.conn != nil {
-		go a.conn.close(uplink.Done)
+		go a.conn.close()
 	}
 	a.conn = c
-	c.start()
+	strands := 1
+	if last != nil {
+		strands = len(last.strandsInUse())
+	}
+	c.start(strands)
 	return c
 }
 
@@ -143,7 +147,7 @@ func (o *origins) dropEnded(a *address) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if a.conn != nil && a.conn.ctx.Err() != nil {
-		go a.conn.close(uplink.Done)
+		go a.conn.close()
 		a.conn = nil
 	}
 }

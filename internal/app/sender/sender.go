@@ -8,6 +8,7 @@
 //	spool/           the seconds on disk
 //	origins.go       which connections there are, and dial.go how one is made
 //	connection.go    one of them: its pings, and the origin's clock
+//	strands.go       the QUIC connections that it consists of
 //	live.go          what it sends for viewers
 //	settle.go        what it asks and sends for the archive
 //	status.go        what the user is told

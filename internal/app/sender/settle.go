@@ -71,7 +71,7 @@ func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 	if len(seconds) == 0 {
 		return nil, nil
 	}
-	if err := uplink.Write(c.archive, c.request(seconds, nil)); err != nil {
+	if err := uplink.Write(c.toArchive, c.request(seconds, nil)); err != nil {
 		return nil, err
 	}
 	fates, err := uplink.Read[[]sent.Fate](c.archive, uplink.SmallMessage)
@@ -117,7 +117,7 @@ func (c *connection) sendLate(wanted []sent.ID) (count int, _ error) {
 		}
 		for piece := range slices.Chunk(uplink.Frame(c.request([]spool.Second{second}, chunk)), latePiece) {
 			c.awaitSpareUpload()
-			if _, err := c.archive.Write(piece); err != nil {
+			if _, err := c.toArchive.Write(piece); err != nil {
 				return count, err
 			}
 		}

@@ -23,6 +23,9 @@ const (
 // guestOnlyKey marks the context of such a caller.
 type guestOnlyKey struct{}
 
+// leavePlaceKey has, in the context of any other caller, the function that frees its place among the archive's connections.
+type leavePlaceKey struct{}
+
 // Guest is another protocol on the archive's port, since a port can have only one QUIC listener.
 // Its callers are shown the same key, and need none of their own.
 type Guest struct {
@@ -59,14 +62,26 @@ func (g *Guest) admitting(limit AdmitFunc) AdmitFunc {
 	var mu sync.Mutex
 	looks := unit.NewLimiter(guestLooks, guestLooks)
 	return func(ctx context.Context, from netip.AddrPort) (context.Context, error) {
-		admitted, err := limit(ctx, from)
+		place, leave := context.WithCancel(ctx)
+		admitted, err := limit(place, from)
+		if err == nil { // QUIC still ends this context with the connection
+			return context.WithValue(context.WithoutCancel(admitted), leavePlaceKey{}, leave), nil
+		}
+		leave()
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil && looks.Allow(time.Now()) {
+		if looks.Allow(time.Now()) {
 			return context.WithValue(ctx, guestOnlyKey{}, true), nil
 		}
-		return admitted, err
+		return nil, err
 	}
+}
+
+func (g *Guest) serve(conn *quic.Conn) {
+	if leave, counted := conn.Context().Value(leavePlaceKey{}).(context.CancelFunc); counted {
+		leave()
+	}
+	g.Serve(conn)
 }
 
 func (g *Guest) owns(conn *quic.Conn) bool {

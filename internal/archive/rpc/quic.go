@@ -163,7 +163,7 @@ func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 			return nil, err
 		}
 		if l.guest.owns(conn) {
-			go l.guest.Serve(conn)
+			go l.guest.serve(conn)
 			continue
 		}
 		if key, err := keyIn(conn.ConnectionState().TLS); err == nil {

@@ -20,30 +20,54 @@ var errMalformed = errors.New("the sender has broken the protocol")
 // connection is one of a sender that has proved its key.
 type connection struct {
 	*Receiver
-	conn  *quic.Conn
-	pass  ingest.Pass
-	feed  *feed
-	began time.Time
+	id            uint64
+	conn          *quic.Conn // its first strand
+	pass          ingest.Pass
+	feed          *feed
+	began         time.Time
+	live, archive *uplink.Gatherer
 }
 
-// serve returns at the first error of any stream. The caller then closes the connection, which ends the others.
+// serve returns once the connection must end.
 func (c *connection) serve(control *quic.Stream) error {
-	failed := make(chan error, 3)
-	c.running.Go(func() { failed <- c.answerPings(control) })
+	c.spawn(c.takeSteps)
 	c.running.Go(func() {
-		for _, serve := range []func(io.ReadWriter) error{c.takeSteps, c.answerRequests} {
-			stream, err := c.conn.AcceptStream(c.life)
-			if err != nil {
-				return // answerPings finds the same
-			}
-			c.running.Go(func() { failed <- serve(stream) })
+		if answers := c.collect(c.conn); answers != nil {
+			c.spawn(func() error { return c.answerRequests(answers) })
 		}
 	})
-	err := <-failed
-	if closed, ok := errors.AsType[*quic.ApplicationError](err); ok && closed.ErrorCode == uplink.Leaving {
-		c.noteLeft(c.feed.key)
+	return c.answerPings(control)
+}
+
+// serveStrand takes a further strand, for as long as it and the first one last.
+func (c *connection) serveStrand(strand *quic.Conn, control *quic.Stream) error {
+	if err := uplink.Write(control, uplink.Welcome{}); err != nil {
+		return err
 	}
-	return err
+	c.running.Go(func() { c.collect(strand) })
+	select {
+	case <-c.conn.Context().Done():
+	case <-strand.Context().Done():
+	}
+	return nil
+}
+
+// collect starts to read a strand's live and archive streams. It returns the latter, or nil if the strand has ended first.
+func (c *connection) collect(strand *quic.Conn) (archive *quic.Stream) {
+	for _, into := range []*uplink.Gatherer{c.live, c.archive} {
+		stream, err := strand.AcceptStream(c.life)
+		if err != nil {
+			return nil
+		}
+		c.spawn(func() error { return into.Collect(stream) })
+		archive = stream
+	}
+	return archive
+}
+
+// spawn starts a task whose end is the connection's.
+func (c *connection) spawn(task func() error) {
+	c.running.Go(func() { c.hangUp(c.conn, task()) })
 }
 
 // now reads the clock of uplink.Pong.At.
@@ -62,7 +86,7 @@ func (c *connection) pong(asked unit.Instant) uplink.Pong {
 }
 
 func (c *connection) answerPings(control io.ReadWriter) error {
-	var answer any = uplink.Welcome{Process: c.process, Backup: c.cfg.Backup, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
+	var answer any = uplink.Welcome{Process: c.process, Connection: c.id, Backup: c.cfg.Backup, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
 	for {
 		if err := uplink.Write(control, answer); err != nil {
 			return err
@@ -71,7 +95,7 @@ func (c *connection) answerPings(control io.ReadWriter) error {
 		if err != nil {
 			return err
 		}
-		c.noteHeard(c.feed.key, c.conn.RemoteAddr().String(), ping.Backlog)
+		c.noteHeard(c.pass.Telescope(), heard{ping, c.conn.RemoteAddr().String(), time.Now()})
 		answer = c.pong(ping.At)
 	}
 }
@@ -85,9 +109,9 @@ func read[M any](c *connection, from io.Reader, limit uint32) (M, error) {
 	return message, err
 }
 
-func (c *connection) takeSteps(live io.ReadWriter) error {
+func (c *connection) takeSteps() error {
 	for {
-		step, err := read[uplink.Step](c, live, uplink.LargeMessage)
+		step, err := read[uplink.Step](c, c.live, uplink.LargeMessage)
 		if err != nil {
 			return err
 		}
@@ -103,13 +127,13 @@ func (c *connection) takeSteps(live io.ReadWriter) error {
 	}
 }
 
-func (c *connection) answerRequests(archive io.ReadWriter) error {
+func (c *connection) answerRequests(answers io.Writer) error {
 	for {
-		request, err := read[uplink.Request](c, archive, uplink.LargeMessage)
+		request, err := read[uplink.Request](c, c.archive, uplink.LargeMessage)
 		if err != nil {
 			return err
 		}
-		if err := c.answer(archive, request); err != nil {
+		if err := c.answer(answers, request); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,8 @@ type Receiver struct {
 	life    context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// connections has each *connection under its id.
+	connections sync.Map
 
 	mu      sync.Mutex
 	feeds   map[feedKey]*feed
@@ -74,10 +76,13 @@ func (r *Receiver) Serve(conn *quic.Conn) {
 	}
 	r.running.Go(func() {
 		defer forget()
-		err := r.serve(conn)
-		r.cfg.Log.Debug("a sender's connection has ended", "from", conn.RemoteAddr(), "reason", err)
-		conn.CloseWithError(codeOf(err), "")
+		r.hangUp(conn, r.serve(conn))
 	})
+}
+
+func (r *Receiver) hangUp(conn *quic.Conn, why error) {
+	r.cfg.Log.Debug("a sender's connection has ended", "from", conn.RemoteAddr(), "reason", why)
+	conn.CloseWithError(codeOf(why), "")
 }
 
 func codeOf(err error) quic.ApplicationErrorCode {
@@ -111,7 +116,20 @@ func (r *Receiver) serve(conn *quic.Conn) error {
 		return err
 	}
 	tooSlow.Stop()
-	c := &connection{Receiver: r, conn: conn, pass: pass, began: time.Now(), feed: r.joinFeed(feedKey{pass.Telescope(), hello.Tape})}
+	key := feedKey{pass.Telescope(), hello.Tape}
+	if hello.Joins != 0 {
+		c, found := r.connections.Load(hello.Joins)
+		if !found || c.(*connection).feed.key != key {
+			return errMalformed
+		}
+		return c.(*connection).serveStrand(conn, control)
+	}
+	c := &connection{
+		Receiver: r, id: rand.Uint64() | 1, conn: conn, pass: pass, began: time.Now(), feed: r.joinFeed(key),
+		live: uplink.NewGatherer(conn.Context()), archive: uplink.NewGatherer(conn.Context()),
+	}
 	defer r.leaveFeed(c.feed)
+	r.connections.Store(c.id, c)
+	defer r.connections.Delete(c.id)
 	return c.serve(control)
 }

@@ -22,27 +22,15 @@ type Sender struct {
 }
 
 type heard struct {
-	tape    uint64
-	from    string
-	at      time.Time
-	backlog uplink.Backlog
-	left    bool
+	uplink.Ping
+	from string
+	at   time.Time
 }
 
-func (r *Receiver) noteHeard(key feedKey, from string, backlog uplink.Backlog) {
+func (r *Receiver) noteHeard(telescope string, last heard) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last := r.senders[key.telescope]
-	r.senders[key.telescope] = heard{key.tape, from, time.Now(), backlog, last.left && last.tape == key.tape}
-}
-
-func (r *Receiver) noteLeft(key feedKey) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if last := r.senders[key.telescope]; last.tape == key.tape {
-		last.left = true
-		r.senders[key.telescope] = last
-	}
+	r.senders[telescope] = last
 }
 
 // Senders lists the newest sender of each telescope that has had one since the origin started.
@@ -53,12 +41,12 @@ func (r *Receiver) Senders() []Sender {
 	for _, name := range slices.Sorted(maps.Keys(r.senders)) {
 		last := r.senders[name]
 		state, silence := "connected", time.Since(last.at)
-		if last.left {
+		if last.Leaving {
 			state = "stopped"
 		} else if silence > silentAfter {
 			state = "silent"
 		}
-		list = append(list, Sender{name, last.from, state, int(silence.Seconds()), last.backlog})
+		list = append(list, Sender{name, last.from, state, int(silence.Seconds()), last.Backlog})
 	}
 	return list
 }

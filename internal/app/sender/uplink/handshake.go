@@ -26,8 +26,6 @@ const idleTimeout = 10 * time.Second
 const (
 	// Done gives no reason. The sender may dial again.
 	Done quic.ApplicationErrorCode = iota
-	// Leaving says that the sender is exiting.
-	Leaving
 	WrongKey
 	KeyHeld
 	OtherVersion
@@ -86,7 +84,7 @@ func Dial(ctx context.Context, from *quic.Transport, to netip.AddrPort, broadcas
 			return nil
 		},
 	}, &quic.Config{
-		MaxIdleTimeout: idleTimeout, MaxIncomingStreams: -1, MaxIncomingUniStreams: -1,
+		MaxIdleTimeout: idleTimeout, KeepAlivePeriod: idleTimeout / 4, MaxIncomingStreams: -1, MaxIncomingUniStreams: -1,
 		InitialPacketSize: wire.MaxDatagram, DisablePathMTUDiscovery: true,
 	})
 }

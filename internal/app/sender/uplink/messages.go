@@ -31,15 +31,19 @@ type Hello struct {
 	Tape    uint64
 	// Proof is the result of Proof for the telescope's key.
 	Proof []byte
+	// Joins is the Welcome.Connection of which this is a further strand, or zero.
+	Joins uint64
 }
 
 // Welcome answers a Hello that is let in.
 type Welcome struct {
 	// Process is drawn at the origin's start. It shows when two addresses lead to one origin.
-	Process   uint64
-	Backup    bool
-	Telescope string
-	Pong      Pong
+	Process uint64
+	// Connection is never zero.
+	Connection uint64
+	Backup     bool
+	Telescope  string
+	Pong       Pong
 }
 
 // Ping asks for a Pong, and tells the console how the sender is doing.
@@ -48,6 +52,8 @@ type Ping struct {
 	// At is the sender's clock.
 	At      unit.Instant
 	Backlog Backlog
+	// Leaving says that the sender is about to exit.
+	Leaving bool
 }
 
 // Backlog is what a sender still owes, and what it cannot deliver.
