@@ -43,6 +43,7 @@ interface Status {
   small_picture?: { state: string; mbps: number; why?: string };
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
+  senders?: Sender[];
   directing?: { version: string; clock_ms: number; had_backup: boolean; earlier_markers: Marker[] };
   programme?: Programme;
   /** In a page with no program: the programme, as JSON. */
@@ -130,8 +131,20 @@ interface Telescope extends EncoderStatus {
   warnings: Warning[];
 }
 
+interface Sender {
+  telescope: string;
+  from: string;
+  state: "connected" | "silent" | "stopped";
+  silent_s: number;
+  waiting_s: number;
+  waiting_bytes: number;
+  unsaved_s: number;
+  lost_s: number;
+}
+
 interface TelescopeAddresses {
   name: string;
+  key: string;
   rtmp_url?: string;
   srt_url?: string;
 }

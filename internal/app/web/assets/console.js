@@ -11,6 +11,7 @@ import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
 import { showRate } from "./rate.js";
 import { showServers } from "./servers.js";
+import { showSenders } from "./senders.js";
 import { showTelescopes } from "./telescopes.js";
 import { showTreeTop } from "./treetop.js";
 import { showVouching } from "./vouching.js";
@@ -157,6 +158,7 @@ followStatus((status) => {
   showServers(status?.fleet);
   showVouching(status);
   showTelescopes(status);
+  showSenders(status);
   showDirecting(status);
   showRate(status);
   if (status) showLink(status.link);

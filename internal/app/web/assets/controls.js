@@ -37,13 +37,13 @@ export const needsConfirming = (error) => error instanceof Refusal && error.stat
 
 /** Shows the controls and the encoder's addresses, which hold the stream key. */
 export async function unlock() {
-  /** @type {{rtmp_url?: string, srt_url?: string, telescopes: TelescopeAddresses[]}} */
-  const { rtmp_url: rtmp = "", srt_url: srt = "", telescopes } = await request("/control/ingest", { token: token.value });
+  /** @type {{key: string, rtmp_url?: string, srt_url?: string, telescopes: TelescopeAddresses[]}} */
+  const { key, rtmp_url: rtmp = "", srt_url: srt = "", telescopes } = await request("/control/ingest", { token: token.value });
   addresses = telescopes;
   // OBS asks for the two halves of the address separately.
   const cut = rtmp.lastIndexOf("/");
   offer("rtmp-server", rtmp.slice(0, cut));
-  offer("rtmp-key", rtmp.slice(cut + 1));
+  offer("rtmp-key", key);
   offer("srt-url", srt);
   show({ unlock: false, unlocked: true, directing: true, rate: true, rtmp: !!rtmp, srt: !!srt });
 }

@@ -68,7 +68,7 @@ class Tile {
   #showSetup(own) {
     this.#setup.toggleAttribute("hidden", !own);
     if (this.#shownAddresses === (this.#shownAddresses = JSON.stringify(own ?? ""))) return;
-    const fields = Object.entries({ RTMP: own?.rtmp_url, SRT: own?.srt_url }).filter(([, url]) => url)
+    const fields = Object.entries({ RTMP: own?.rtmp_url, SRT: own?.srt_url, "Key for umbra send": own?.key }).filter(([, url]) => url)
       .map(([protocol, url]) => make("label", {}, `${protocol} (secret)`, make("input", { readonly: "", value: url ?? "" })));
     const remove = make("button", { class: "danger" }, "Remove");
     remove.addEventListener("click", () => act("remove-telescope", this.name));
