@@ -53,8 +53,9 @@ func (s *sender) listenForEncoders(ctx context.Context) (record func() error, _ 
 		}
 		err := group.Wait()
 		if ctx.Err() != nil {
-			return nil
+			err = nil
 		}
+		s.unrecorded = in.Lost()
 		return err
 	}, ready, nil
 }

@@ -30,6 +30,7 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
 )
 
@@ -38,6 +39,10 @@ const (
 	memoryBytes = 32 << 20
 	// stopPatience is how long a sender that was told to stop goes on without getting a second settled.
 	stopPatience = 10 * time.Second
+	// startTime is how long after its start a sender that is refused gives up. Later it may be recording what cannot be taken again.
+	startTime = 15 * time.Second
+	// pipeGrace is how long a pipe is still read after a signal. Ctrl-C reaches its encoder too, which then writes its last frames.
+	pipeGrace = time.Second
 	// lookEvery is how often the sender checks whether it is finished.
 	lookEvery = 100 * time.Millisecond
 )
@@ -66,6 +71,8 @@ type sender struct {
 	health  *health.Set
 	spool   *spool.Spool
 	origins origins
+	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
+	unrecorded time.Duration
 }
 
 // Run is the sender, until its inputs or ctx have ended and nothing more can be delivered. It returns nil only if nothing is owed or lost.
@@ -101,8 +108,14 @@ func (s *sender) run(ctx context.Context) error {
 	defer running.Wait()
 	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
-	recording, stopRecording := context.WithCancel(ctx)
+	recording, stopRecording := context.WithCancel(sending)
 	defer stopRecording()
+	defer context.AfterFunc(ctx, func() {
+		if s.cfg.Stdin != nil {
+			wait.For(recording, pipeGrace)
+		}
+		stopRecording()
+	})()
 
 	record, ready, err := s.listenForEncoders(recording)
 	if err != nil {
@@ -120,14 +133,14 @@ func (s *sender) run(ctx context.Context) error {
 func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure error) {
 	var owed int
 	var progressAt time.Time
-	for {
+	for began := time.Now(); ; {
 		select {
 		case failure = <-recorded:
 			recorded, progressAt = nil, time.Now()
 			s.announceEnd(failure)
 		case <-time.After(lookEvery):
 		}
-		if refusal := s.origins.refusedByAll(); refusal != nil {
+		if refusal := s.origins.refusedByAll(); refusal != nil && (recorded == nil || time.Since(began) < startTime) {
 			return errors.Join(failure, refusal)
 		}
 		last := owed

@@ -136,6 +136,9 @@ func (s *sender) verdict(held spool.Status) error {
 	if held.Lost.Seconds > 0 {
 		all = append(all, fmt.Errorf("%v was lost here, because the disk was full or faulty; the archive has only what had reached an origin", held.Lost))
 	}
+	if s.unrecorded > 0 {
+		all = append(all, fmt.Errorf("at least %.1f s of the encoder's video was never recorded: its packets were lost, or it was ahead of real time at the stop", s.unrecorded.Seconds()))
+	}
 	if held.Seconds > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", held.Seconds, s.cfg.Data))
 	}
