@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"slices"
 
 	"umbra/internal/base/codec"
@@ -38,8 +39,13 @@ type Run [runBytes]byte
 
 type mac [macBytes]byte
 
-func macOf(secret, text []byte) mac {
-	h := hmac.New(sha256.New, secret)
+// A prover makes macs with one secret. It is not safe for concurrent use.
+type prover struct{ hash.Hash }
+
+func newProver(secret []byte) prover { return prover{hmac.New(sha256.New, secret)} }
+
+func (h prover) mac(text []byte) mac {
+	h.Reset()
 	h.Write(text)
 	return mac(h.Sum(nil))
 }
@@ -102,7 +108,7 @@ func (c checkIn) seal(key ed25519.PrivateKey, broadcast ed25519.PublicKey, cooki
 	body = append(body, signature[:]...)
 	var proof mac
 	if pass != (Pass{}) {
-		proof = macOf(pass[:], body)
+		proof = newProver(pass[:]).mac(body)
 	}
 	return append(body, proof[:]...)
 }

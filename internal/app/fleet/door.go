@@ -34,11 +34,12 @@ type DoorConfig struct {
 // Door is an origin's end: it checks the check-ins, and passes them to the list.
 // The operator's servers and everybody else wait in separate lines, so that strangers can delay only each other.
 type Door struct {
-	cfg         DoorConfig
-	secret      []byte
-	opened      time.Time
-	own, others line
-	hosts       *gate.Hosts // of the others
+	cfg           DoorConfig
+	cookies, pass prover
+	passAt        time.Time // when the pass was last asked for
+	opened        time.Time
+	own, others   line
+	hosts         *gate.Hosts // of the others
 }
 
 type line struct {
@@ -68,14 +69,14 @@ type sender struct {
 // NewDoor takes no check-in before Run.
 func NewDoor(cfg DoorConfig) *Door {
 	return &Door{
-		cfg: cfg, secret: []byte(rand.Text()), opened: time.Now(),
+		cfg: cfg, cookies: newProver([]byte(rand.Text())), opened: time.Now(),
 		own: newLine(maxOwn), others: newLine(maxVolunteers), hosts: gate.NewHosts(4 * addressesPerOrigin * maxPerNetwork),
 	}
 }
 
 func (d *Door) cookie(at time.Time, addr netip.AddrPort) mac {
 	step := at.Add(cookieStep).Sub(d.opened) / cookieStep
-	return macOf(d.secret, addr.AppendTo(binary.BigEndian.AppendUint64(nil, uint64(step))))
+	return d.cookies.mac(addr.AppendTo(binary.BigEndian.AppendUint64(nil, uint64(step))))
 }
 
 // Receive does only the cheap checks, and never waits. It is not safe for concurrent use.
@@ -83,12 +84,16 @@ func (d *Door) Receive(in datagram.Datagram) {
 	if len(in.Data) < leastCheckIn || len(in.Data) > longestCheckIn || in.Data[1] != kindCheckIn {
 		return
 	}
-	now, pass := time.Now(), d.cfg.Pass()
+	now := time.Now()
+	if now.Sub(d.passAt) >= time.Second {
+		pass := d.cfg.Pass()
+		d.pass, d.passAt = newProver(pass[:]), now
+	}
 	run, shown := readHead(in.Data)
 	fresh := d.cookie(now, in.Remote)
 	atItsAddress := shown.equal(fresh) || shown.equal(d.cookie(now.Add(-cookieStep), in.Remote))
 	proved, proof := proofIn(in.Data)
-	hasPass := proof.equal(macOf(pass[:], proved))
+	hasPass := proof.equal(d.pass.mac(proved))
 	from := sender{addr: in.Remote, own: hasPass || atItsAddress && d.cfg.Named(in.Remote), wrongPass: !hasPass && proof != mac{}}
 	line := &d.others
 	if from.own {

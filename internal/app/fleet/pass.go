@@ -11,7 +11,7 @@ type Pass mac
 
 // PassOf returns a broadcast's pass. It follows from the console's token too, so that the operator replaces it with that.
 func PassOf(seed []byte, token string) Pass {
-	return Pass(macOf(seed, []byte("umbra server pass 1 "+token)))
+	return Pass(newProver(seed).mac([]byte("umbra server pass 1 " + token)))
 }
 
 func (p Pass) String() string { return hex.EncodeToString(p[:]) }
