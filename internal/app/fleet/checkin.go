@@ -93,6 +93,7 @@ type checkIn struct {
 	Number  uint64  `cbor:"1,keyasint"` // rises within a run
 	Leaving bool    `cbor:"2,keyasint"`
 	Figures Figures `cbor:"3,keyasint"`
+	HasTCP  bool    `cbor:"4,keyasint"`
 }
 
 func head(kind byte, run Run, cookie mac) []byte {

@@ -334,6 +334,18 @@ func TestAClosedPortIsFound(t *testing.T) {
 	}
 }
 
+func TestOnlyAServersOwnPortIsCalled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a", "198.51.100.1:7400", pass).duty.HasTCP = true
+		w.start("b", "198.51.100.2:7400", pass)
+		w.run(1)
+		due, servers := w.list.dueForTest(), w.list.Servers()
+		if len(due) != 1 || due[servers[0].Key] != servers[0].Addr || servers[0].TCP != Untested || servers[1].TCP != Closed {
+			t.Errorf("%v are called, of %+v", due, servers)
+		}
+	})
+}
+
 func FuzzAnyCheckInCanBeShown(f *testing.F) {
 	f.Add("a\u202eb\n\x00 c"+strings.Repeat("é", 100), float32(math.NaN()), []byte{})
 	f.Add("می\u200cشود", float32(math.Inf(1)), make([]byte, leastCheckIn))

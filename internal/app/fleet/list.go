@@ -108,6 +108,9 @@ func (l *List) take(c checkIn, from sender) {
 		e.heardAtAddr = l.looks
 	}
 	e.State, e.Figures, e.number, e.heardAt = Up, c.Figures, c.Number, l.looks
+	if !c.HasTCP { // a call could reach only some other program
+		e.TCP, e.testAt = Closed, l.looks+retestClosed
+	}
 	if c.Leaving {
 		e.State = Stopped
 	}

@@ -30,6 +30,8 @@ type Duty struct {
 	Origins     []netip.AddrPort
 	// Resting says that it has reached its monthly cap. It has then left the fleet.
 	Resting bool
+	// HasTCP is false if another program has taken its TCP port.
+	HasTCP bool
 }
 
 // MemberConfig is what a Member needs.
@@ -84,7 +86,7 @@ func (m *Member) checkIn(duty Duty) {
 	figures.Name, figures.Version = m.cfg.Name, m.cfg.Version
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.last.Number, m.last.Leaving, m.last.Figures = m.last.Number+1, false, figures
+	m.last.Number, m.last.Leaving, m.last.Figures, m.last.HasTCP = m.last.Number+1, false, figures, duty.HasTCP
 	maps.DeleteFunc(m.origins, func(addr netip.AddrPort, _ *contact) bool { return !slices.Contains(duty.Origins, addr) })
 	for _, addr := range duty.Origins {
 		if m.origins[addr] == nil {

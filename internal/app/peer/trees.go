@@ -14,3 +14,6 @@ func (p *Peer) SmallStatus() (s tree.Status) {
 	})
 	return s
 }
+
+// ListensOnTCP reports whether the process has the TCP port with its UDP port's number.
+func (p *Peer) ListensOnTCP() bool { return p.carriers.Traits().ListensOnTCP }

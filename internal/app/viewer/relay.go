@@ -44,8 +44,8 @@ func (v *viewer) joinFleet() {
 		Key: v.Key.Private(), Broadcast: v.Link.Key, Name: v.cfg.Name, Version: v.Version, Pass: v.cfg.Pass, Send: v.Socket.Write,
 		Duty: func() fleet.Duty {
 			full := v.Peer.Status().Status
-			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting}
-			v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { duty.Origins = node.Origins() })
+			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting, HasTCP: v.Peer.ListensOnTCP()}
+			v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) { duty.Origins = node.OriginsToWriteTo(now) })
 			return duty
 		},
 	})
