@@ -85,6 +85,8 @@ type Config struct {
 	Upload unit.Rate
 	// MaxUpload, if not zero, is never exceeded.
 	MaxUpload unit.Rate
+	// Device has a one for what a viewer runs on, or nothing if that is not known. Only the event's report uses it.
+	Device wire.Devices
 	// Tuning is shared and read-only. Nil means tuning.Default.
 	Tuning *tuning.Values
 }

@@ -44,6 +44,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.enterBuilding(now, cfg)
 	v.up.Backdate(cfg.Waited)
+	v.up.CountAs(cfg.Device)
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}

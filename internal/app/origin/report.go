@@ -68,10 +68,13 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 
 // lookOf takes the same figures as the console shows.
 func lookOf(p peer.Status, warnings []health.Warning) recap.Look {
-	s := httpapi.StatusOf(p)
+	s, on := httpapi.StatusOf(p), p.Origin.Quality.Total.On
 	look := recap.Look{
 		Second: s.OriginTimeMS / 1000, OnAir: s.State == playout.Live,
-		Totals: recap.Sums{Owed: int64(s.Origin.OwedS), Lost: int64(s.Origin.LostS), Small: int64(s.Origin.SmallS), Dropped: int64(s.Origin.DroppedChunks)},
+		Totals: recap.Sums{
+			Owed: int64(s.Origin.OwedS), Lost: int64(s.Origin.LostS), Small: int64(s.Origin.SmallS), Dropped: int64(s.Origin.DroppedChunks),
+			Program: int64(on.Programs), Browser: int64(on.Browsers), Phone: int64(on.Phones),
+		},
 	}
 	if a := s.Origin.Audience; a != nil {
 		look.People = &recap.People{Full: int64(a.Watching), Small: int64(a.Small), Behind: int64(a.Behind), Queued: int64(a.Queue)}

@@ -19,6 +19,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/ownline"
+	"umbra/internal/net/wire"
 	"umbra/internal/play"
 	"umbra/internal/tree"
 )
@@ -131,7 +132,8 @@ func Run(ctx context.Context, cfg Config) error {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
+			Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
 			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless,
 		},
 	})

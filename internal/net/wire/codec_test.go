@@ -119,6 +119,9 @@ func (f filler) packet(k kind) *Packet {
 	switch m := p.Msg.(type) { // some fields decide which others are sent
 	case *Ask:
 		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
+		for i := range m.Batches {
+			m.Batches[i].Devices = Devices{}
+		}
 	case *Welcome:
 		m.Small |= 1
 		if m.Verdict |= 1; !m.TellsEnd() {

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // People counts viewers by their state. A keeper with no player is in none of the three.
 type People struct {
@@ -23,6 +26,19 @@ type Stuck struct {
 	OutOfReach uint32 // there are free slots, and they have long failed to reach one
 }
 
+// Devices counts those who are watching by what they watch on. A viewer that does not say is in none of them.
+type Devices struct {
+	Programs uint32
+	Browsers uint32 // of computers
+	Phones   uint32 // and tablets
+}
+
+func (m *Devices) code(c *coder) {
+	c.count(&m.Programs)
+	c.count(&m.Browsers)
+	c.count(&m.Phones)
+}
+
 // LagStep is the unit in which a Picture's lags travel.
 const LagStep = 10 * time.Millisecond
 
@@ -32,6 +48,8 @@ type Tally struct {
 	People
 	Picture
 	Stuck
+	// Devices travel only in a Count, since an Ask has no room for them.
+	Devices
 }
 
 func (m *Tally) code(c *coder) {
@@ -64,6 +82,11 @@ func (*Count) kind() kind { return kindCount }
 func (m *Count) code(c *coder) {
 	u32(c, &m.Complete)
 	list(c, &m.Tallies, MaxTallies, (*Tally).code)
+	if c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Devices != Devices{} }) {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			m.Tallies[i].Devices.code(c)
+		}
+	}
 }
 
 // Batch is a tally that a peer with no parent gives the origin itself. The origin counts each ID once.

@@ -18,15 +18,17 @@ const MostLostAtOnce = uint32(playout.MaxLag / time.Second)
 
 // Seconds counts seconds of the show, summed over people.
 type Seconds struct {
-	Owed   uint64 // one for each person who was there, in the queue or not
-	Lost   uint64 // those spent in the queue, and those that an admitted viewer never got
-	Queued uint64 // of Lost
-	Small  uint64 // of Lost, those that were played in the small picture
+	Owed   uint64  // one for each person who was there, in the queue or not
+	Lost   uint64  // those spent in the queue, and those that an admitted viewer never got
+	Queued uint64  // of Lost
+	Small  uint64  // of Lost, those that were played in the small picture
+	On     Watched // of Owed
 }
 
 func (s *Seconds) add(more Seconds) {
 	s.Owed, s.Lost, s.Queued = s.Owed+more.Owed, s.Lost+more.Lost, s.Queued+more.Queued
 	s.Small += more.Small
+	s.On.add(more.On)
 }
 
 // LostShare is from 0 to 1. A loss is known some seconds after it was owed, so over a short span more can be lost than owed.
@@ -53,7 +55,7 @@ type Quality struct {
 // AddQueue adds the seconds of the small picture's tree, whose viewers spent them all waiting for this picture.
 func (q *Quality) AddQueue(others Quality) {
 	queued := func(s Seconds) Seconds {
-		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.dark(), s.Owed)}
+		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.dark(), s.Owed), On: s.On}
 	}
 	q.Recent.add(queued(others.Recent))
 	q.Total.add(queued(others.Total))
@@ -94,7 +96,7 @@ func (t *Total) secondsOf(second uint32) Seconds {
 	most := people * uint64(MostLostAtOnce)
 	s := Seconds{Lost: min(uint64(p.Lost), most), Small: min(uint64(p.Filled), most)}
 	if t.ledger.onAir[second%wire.MaxTallies] == second {
-		s.add(Seconds{Owed: people + uint64(p.Queued), Lost: uint64(p.Queued), Queued: uint64(p.Queued)})
+		s.add(Seconds{Owed: people + uint64(p.Queued), Lost: uint64(p.Queued), Queued: uint64(p.Queued), On: watchedIn(p)})
 	}
 	return s
 }

@@ -13,6 +13,9 @@ import (
 
 // Relay is a viewer's part of the count.
 type Relay struct {
+	// Device is added to each second in which the viewer is watching.
+	Device wire.Devices
+
 	second  uint32  // the newest in which the viewer has counted itself
 	held    tallies // not passed on yet
 	repeat  bool    // the last Count has been sent only once
@@ -34,7 +37,11 @@ func (r *Relay) CountSelf(origin unit.Instant, self wire.People) {
 // CountPlaying is CountSelf for a viewer that has a picture to report on.
 func (r *Relay) CountPlaying(origin unit.Instant, self wire.People, picture wire.Picture) {
 	r.second = secondOf(origin)
-	r.held.add(wire.Tally{Second: r.second, People: self, Picture: picture})
+	own := wire.Tally{Second: r.second, People: self, Picture: picture}
+	if self.Watching > 0 {
+		own.Devices = r.Device
+	}
+	r.held.add(own)
 }
 
 // CountStuck adds why the viewer is queued to the second in which it has counted itself.

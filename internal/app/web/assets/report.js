@@ -31,11 +31,11 @@ const doubtsOf = (report) => [
 ].flatMap((text) => (text ? [text] : []));
 
 /** @param {EventReport} report */
-function describeDevices({ phone_s: phone, browser_s: browser, program_s: program, owed_s: owed }) {
-  const known = phone + browser + program;
-  if (!known) return owed ? "What people watched on is not known." : "";
-  return `Of the time watched, ${shareOf(phone, known)} was on phones and tablets, ${shareOf(browser, known)} in computers' browsers, and ${shareOf(program, known)} in the program. ` +
-    "Those who watched through a gateway are not counted.";
+function describeDevices({ phone_s: phone, browser_s: browser, program_s: program, owed_s: owed, dark_s: dark }) {
+  const known = phone + browser + program, watched = Math.max(known, owed - dark);
+  if (!watched) return "";
+  return `Of the time watched, ${shareOf(phone, watched)} was on phones and tablets, ${shareOf(browser, watched)} in computers' browsers, and ${shareOf(program, watched)} in the program. ` +
+    `${known < watched ? `For ${shareOf(watched - known, watched)} that is not known. ` : ""}Those who watched through a gateway are not counted.`;
 }
 
 /** @param {EventReport} report */

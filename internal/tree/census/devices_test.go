@@ -1,0 +1,34 @@
+package census
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+func TestEachSecondOnAirCountsOnceForItsDeviceInEitherPicture(t *testing.T) {
+	watch := func(on wire.Devices) Quality {
+		viewer := Relay{Device: on}
+		var total Total
+		var up, down Link
+		now := unit.Instant(time.Hour)
+		for second := range 10 + 2*tuning.CountSeconds {
+			now = now.Add(time.Second)
+			viewer.CountSelf(now, wire.People{Watching: 1})
+			count := viewer.Send(&up, slices.Values([]*Link{}), true)
+			total.Receive(now, &down, count)
+			total.Receive(now, &down, count)
+			total.Settle(now, second < 10)
+		}
+		return total.Quality(now)
+	}
+	q := watch(wire.Devices{Programs: 1})
+	q.AddQueue(watch(wire.Devices{Phones: 1}))
+	if q.Total.On != (Watched{Programs: 10, Phones: 10}) {
+		t.Errorf("%+v", q.Total)
+	}
+}
