@@ -293,13 +293,23 @@ func (t *Table) sendSealed(now unit.Instant, c *Conn) {
 
 func (t *Table) sendUnsealed(now unit.Instant, p wire.Packet) {
 	t.out = p
-	switch p.Msg.(type) {
-	case *wire.Welcome, *wire.PlainStamp, *wire.Notes, *wire.Accept:
+	if isAnswer(p.Msg) {
 		t.NAT.Answered(now, p.Addr.Addr())
-	default:
+	} else {
 		t.contacted(now, p.Addr, true)
 	}
 	t.flush(now)
+}
+
+// isAnswer reports whether an unsealed message goes only to hosts that have sent first.
+func isAnswer(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Welcome, *wire.PlainStamp, *wire.Notes, *wire.Accept:
+		return true
+	case *wire.Indoors:
+		return m.Visit == nil
+	}
+	return false
 }
 
 // contacted notes a datagram that has passed the NAT.

@@ -44,6 +44,7 @@ func TestAnEntryPeerThatEveryoneHasAskedFindsThatItIsOpen(t *testing.T) {
 	table := untested()
 	for i := range 20_000 {
 		table.SendPlain(start, host(i), &wire.Welcome{})
+		table.SendPlain(start, host(i), &wire.Indoors{Doors: &wire.Doors{}})
 	}
 	if !passesTest(table, start, host(7)) {
 		t.Error("its answers were taken to have opened a NAT")
