@@ -47,9 +47,11 @@ func (s *sharing) round(now unit.Instant) {
 	if n.Small() { // its twin claims the line for both
 		return
 	}
-	if s.u.indoors.Member { // the building's head has the line
-		_, twins := n.Account.Beside()
-		n.MostChildren, s.allowed = &s.allowed, n.Account.Leases()+twins
+	// A building's head has the line, unless a member still has children outside from the time when it was the head.
+	_, twins := n.Account.Beside()
+	member, children := s.u.indoors.Member, n.Account.Leases()+twins
+	if member && children == 0 {
+		n.MostChildren, s.allowed = &s.allowed, 0
 		return
 	}
 	own, origin := s.lineAddress()
@@ -57,7 +59,7 @@ func (s *sharing) round(now unit.Instant) {
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
 	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
 	s.yields = s.yields && affordable
-	if now >= s.claimAt && !s.u.indoors.Pause && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
+	if now >= s.claimAt && (member || !s.u.indoors.Pause) && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
 		s.nonce, s.claimAt = n.Rand.Uint64(), now.Add(local.ClaimEvery(n.Position.Audience))
 		if s.claims++; s.claims == 1 && n.Position.Audience < tuning.ReserveCrowd { // in case the first is lost
 			s.claimAt = now.Add(tuning.FirstRetry)
@@ -65,7 +67,10 @@ func (s *sharing) round(now unit.Instant) {
 		n.Conns.SendPlain(now, origin, &wire.LineClaim{Nonce: s.nonce, Line: n.Line, Tag: n.ID.Tag(), Holds: !s.yields})
 	}
 	besideOrigin := wire.ScopeOf(own) == wire.Public && slices.ContainsFunc(n.Conns.Origins, func(o netip.AddrPort) bool { return wire.HostOf(own).Contains(o.Addr()) })
-	switch n.MostChildren, s.allowed = &s.allowed, 0; {
+	n.MostChildren, s.allowed = &s.allowed, 0
+	switch {
+	case member && !affordable:
+		s.allowed = children
 	case !s.measured() || !besideOrigin && !s.yields:
 		n.MostChildren = nil
 	case !besideOrigin && n.Uplink.Ample: // measuring never found the line's top, so there is enough for several
