@@ -102,7 +102,6 @@ func TestAPauseAndACrashAreUnknown(t *testing.T) {
 	book, people := NewBook(), People{Full: 10}
 	o := startOrigin(book, false)
 	o.act(0, 50, people)
-	o.open = nil // the census forgets them in so long a pause
 	o.act(80, 102, people)
 	o = startOrigin(book, false)
 	o.act(120, 150, people)

@@ -63,11 +63,14 @@ func (r *Recorder) Look(now Look) {
 		r.Break()
 	}
 	if len(r.looks) == 0 {
-		r.next, r.counted = now.Second, now.Totals
+		r.next = now.Second
 	}
 	r.looks = append(r.looks, now)
 	seconds := now.Second - tuning.CountSeconds + 1 - r.next
 	if seconds <= 0 {
+		if r.next == r.looks[0].Second { // what the totals have gained is from before the break, and stays unknown
+			r.counted = now.Totals
+		}
 		return
 	}
 	for r.looks[1].Second <= r.next {
