@@ -32,7 +32,7 @@ const (
 // relayFlags are those that "umbra relay" has besides.
 var (
 	serviceFlags = []string{"data", "keep", "max-upload", "monthly-cap", "listen", "http", "no-portmap"}
-	relayFlags   = []string{"upload", "gateway", "name"}
+	relayFlags   = []string{"upload", "gateway", "name", "pass"}
 )
 
 // relayArgument stands before the link in the arguments of a service that runs a relay.

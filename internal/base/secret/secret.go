@@ -27,6 +27,7 @@ var kinds = []struct {
 	{"a private key of umbra's", regexp.MustCompile(`"seed"\s*:\s*"[A-Za-z0-9+/\\]{43,}=`)},
 	{"a station's key", regexp.MustCompile(`"umbra_station"\s*:`)},
 	{"a key or password of umbra's", regexp.MustCompile(`"secret"\s*:\s*"(?:[A-Z2-7]{26}|[A-Za-z0-9+/]{43}=)"`)},
+	{"the pass for a broadcast's servers", regexp.MustCompile(`pass ?= ?[0-9a-f]{32}\b`)},
 	{"an origin's stream key", regexp.MustCompile(`"stream_key"\s*:\s*"[^"]`)},
 	{"an origin's stream key", regexp.MustCompile(`"rtmp_url"\s*:\s*"[^"]`)},
 	{"an origin's stream key", regexp.MustCompile(`"srt_url"\s*:\s*"[^"]`)},
