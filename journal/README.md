@@ -31,6 +31,7 @@ describes the product as it is today.
 - [Building and shrinking the browser's WebAssembly](webassembly-build.md), and [the replay in a browser](browser-replay.md)
 - [From the tap to the picture](browser-join.md), and [what a browser costs](browser-cost.md)
 - [The console's picture of the tree](console.md), and [counting people](counting-people.md)
+- [The console's list of servers](fleet.md), and [the event's report](event-report.md)
 
 ## Sending the stream
 
