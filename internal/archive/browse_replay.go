@@ -133,7 +133,7 @@ func replayEntries(chunks []catalogue.Item) (entries []play.Entry) {
 	hasVideo := slices.ContainsFunc(chunks, func(it catalogue.Item) bool { return it.Facts.Start != catalogue.Opaque })
 	for _, it := range chunks {
 		if start := it.Facts.Start; start != catalogue.Opaque || !hasVideo {
-			entries = append(entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: start != catalogue.NoKeyframe, Break: start == catalogue.Break})
+			entries = append(entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: start != catalogue.NoKeyframe, Break: start == catalogue.Break, Late: it.Facts.Unseen && it.Place().SentLate()})
 		}
 	}
 	return entries

@@ -33,6 +33,7 @@ type Entry struct {
 	Time     time.Time // the signed time
 	Keyframe bool
 	Break    bool // its encoder, settings or clock are new
+	Late     bool // a sender brought it afterwards
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
@@ -82,6 +83,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if seg.Break = seg.Break || first; !first && (isVLC(r.UserAgent()) || r.URL.Query().Get("browser") == "next") {
 			rp.closeHole(r.Context(), seg, i, key)
 		}
+		rp.moveAsAsked(r, seg)
 		*seg, _ = fitted(*seg, r.UserAgent(), rp.statesSound(r, seg, i, first))
 		serveSegment(w, r, *seg, seq)
 	}
@@ -237,6 +239,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	rp = whole.listed(r.URL.Query().Get("skip"))
 	rp = rp.withoutStrays(0, len(rp.Entries))
 	list := playlist{ended: true}
+	var chunks []uint64
 	initURI, decodable, opening := "", false, 0
 	for i, e := range rp.Entries {
 		if decodable = e.Keyframe || decodable && rp.follows(i); !decodable {
@@ -249,6 +252,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		if resumes {
 			initURI = fmt.Sprintf("%d.mp4", e.Seq)
 		}
+		chunks = append(chunks, e.Seq)
 		list.items = append(list.items, item{
 			uri:     whole.segmentName(e.Seq, resumes, rp.ends(i)),
 			initURI: initURI,
@@ -267,6 +271,9 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 				list.items[i].uri += "?" + soundQuery + "=" + sound
 			}
 		}
+	}
+	if usesFFmpeg(r.UserAgent()) && slices.ContainsFunc(rp.Entries, func(e Entry) bool { return e.Late }) {
+		placeStretches(list.items, chunks)
 	}
 	list.serve(w, r)
 }
