@@ -93,6 +93,9 @@ func (f filler) fill(v reflect.Value) {
 
 // mend makes a bulletin one that an origin could sign. Kept is sent only with the small picture, in the place of a keeper.
 func (f filler) mend(m *SignedBulletin) {
+	if m.Pair != nil && m.Pair.Refused != nil {
+		m.Pair.Refused.Assumed = false // only the archive needs that
+	}
 	m.Small = m.Small || f.largest
 	if m.Small {
 		m.Keepers = m.Keepers[:min(len(m.Keepers), (&SignedBulletin{Small: true}).KeeperRoom())]

@@ -62,7 +62,7 @@ func TestAnOriginNamesWhatItMadeOffAirBeforeItsRestarts(t *testing.T) {
 	cfg.OnClock = func(c SignedClock) { cfg.SignedClocks = cfg.SignedClocks.With(c) }
 	b.Broadcaster = NewBroadcaster(b.now, cfg, b)
 	b.feed("abcd")
-	want := offair.Missed{Stretch: offair.Stretch{From: b.now - 3e9, To: b.now - 1e9, Clock: b.clock.run}, Last: cfg.Reserved}
+	want := offair.Missed{Stretch: offair.Stretch{From: b.now - 3e9, To: b.now - 1e9, Clock: b.clock.run}, Last: cfg.Reserved, Assumed: true}
 	for range 2 {
 		cfg.Restarted = true
 		cfg.Seed[1]++

@@ -41,7 +41,7 @@ func TestAnOriginNamesWhatItMadeOffAirThoughTheEndsClockDiedUnmet(t *testing.T) 
 		b.takeOver(b.now, OriginSilent)
 		b.feed("abcd")
 		ender := endAndRestart(b, time.Hour, 3*time.Second, c.hadActed)
-		want := offair.Missed{Stretch: ender.Decisions().OffAir()[0].On(b.clock.run, -time.Hour), Last: b.Feed.signed.Seq}
+		want := offair.Missed{Stretch: ender.Decisions().OffAir()[0].On(b.clock.run, -time.Hour), Assumed: true, Last: b.Feed.signed.Seq}
 		if c.keepersFirst {
 			b.Learn(b.now, ender.Decisions().All()...)
 		}

@@ -233,7 +233,7 @@ func (b *Broadcaster) tellArchive(stretches, placed offair.Stretches) {
 func (b *Broadcaster) refused() (refused *offair.Missed) {
 	for _, m := range b.cfg.Decisions.Missed() {
 		if !m.IsUntold() && m.Clock == b.clock.run && m.To > b.clock.last.Add(-playout.MaxLag) && (refused == nil || m.Last > refused.Last) {
-			refused = &m
+			refused = &offair.Missed{Stretch: m.Stretch, Last: m.Last}
 		}
 	}
 	return refused
