@@ -137,6 +137,7 @@ describes the product as it is today.
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
 - [Runs form a signed chain](chain-of-runs.md)
+- [A sender's late seconds](late-seconds.md)
 - [Paths across a LAN](paths-across-a-lan.md)
 
 ## Bugs
