@@ -43,7 +43,9 @@ func (o *origin) listServers() {
 	watch := fleet.Watch{Health: o.Health}
 	o.EachSecond(func(_ context.Context, p peer.Status) {
 		s.list.Look()
-		s.room.Store(fleet.RoomOf(p.Status, o.Peer.SmallStatus()))
+		small := o.Peer.SmallStatus()
+		small.Rate = o.small.Rate() // that root keeps its last rate when the picture is no longer offered
+		s.room.Store(fleet.RoomOf(p.Status, small))
 		watch.Look(*s.status())
 	})
 	o.Web.Guarded("GET /control/server-pass", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
