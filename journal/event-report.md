@@ -29,6 +29,9 @@ None of those was built.
 The census closes a second 5 s after it began. The recorder therefore holds each look back until the totals cover it, so that a span's people and its sums are of the same seconds.
 The price is that an origin's last 5 s are never recorded. They are reported as unknown.
 
+A run with 12 real viewers showed two faults. The peak was 14, because the console's queue is the longest of the last few seconds, and so counts those who have just got a place twice.
+The recorder now shortens the queue to fit that second's own count. And a queue at the start was blamed on a server that died just after it, since causes were sought for 10 s beyond an incident. That is now 2 s.
+
 ## Sharing
 
 The first design had each origin tell the other how many records it had of each run. A damaged line leaves a hole that such a count cannot express, and the list of runs outgrows a datagram.

@@ -10,8 +10,8 @@ const (
 	darkOneIn = 1000
 	// A viewer gives a second up after 8 s, and tells of a long gap bit by bit. So a cause may lie causeBefore seconds before an incident.
 	causeBefore = 20
-	// A server is known to have gone up to causeAfter seconds after it did.
-	causeAfter = 10
+	// A server is missed at about the time that its viewers give their first second up, or at most causeAfter seconds later.
+	causeAfter = 2
 	// maxIncidents keeps the page readable.
 	maxIncidents = 200
 	// maxNamed is the most servers that an incident names.

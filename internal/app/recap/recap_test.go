@@ -83,6 +83,8 @@ func TestEachLossHasItsTimeAndWhatWasSeenThen(t *testing.T) {
 	o.act(0, 100, People{Full: 700, Small: 300})
 	o.Servers(began+97, server("a", "1", fleet.Silent, 9), true)
 	o.act(100, 110, People{Full: 700, Small: 300, Behind: 100})
+	o.Servers(began+110, server("later", "1", fleet.Up, 1), true)
+	o.Servers(began+118, server("later", "1", fleet.Silent, 1), true)
 	o.act(110, 203, People{Full: 1000})
 	o.act(203, 300, People{Full: 1000}, "encoder-offline")
 	o.act(300, 307, People{Full: 1000})
@@ -96,6 +98,17 @@ func TestEachLossHasItsTimeAndWhatWasSeenThen(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 	wantIncidents(t, r, "dark 100-110 dark=1000 gone=1 []; off-air 203-300 dark=0 gone=0 [encoder-offline]")
+}
+
+func TestThoseWhoHaveJustLeftTheQueueAreInThePeakOnce(t *testing.T) {
+	book := NewBook()
+	r := NewRecorder(book, false, true)
+	for second := range int64(20) {
+		r.Look(Look{Second: began + second, OnAir: true, People: &People{Full: 11, Queued: 3}, Totals: Sums{Owed: 12 * second}})
+	}
+	if peak := book.Report(nil, Window{}).Peak; peak != (People{Full: 11, Queued: 1}) {
+		t.Errorf("%+v", peak)
+	}
 }
 
 func TestAPauseAndACrashAreUnknown(t *testing.T) {

@@ -50,6 +50,17 @@ func (p *People) all() int64 {
 	return p.Full + p.Small + p.Behind + p.Queued
 }
 
+// within shortens the queue to fit all who counted themselves in that second. The console's
+// queue is the longest of the last few seconds, so it still has those who have just got a place.
+func (p *People) within(counted int64) *People {
+	if p == nil {
+		return nil
+	}
+	fitted := *p
+	fitted.Queued -= min(p.Queued, max(0, p.all()-counted))
+	return &fitted
+}
+
 // Sums are seconds of the show, summed over people.
 type Sums struct {
 	Owed  int64 `json:"owed_s" cbor:"1,keyasint,omitempty"`

@@ -80,6 +80,7 @@ func (r *Recorder) Look(now Look) {
 	sums.add(r.counted, -1)
 	if then.OnAir {
 		sums.add(then.Each, seconds)
+		then.People = then.People.within(sums.Owed / seconds)
 	}
 	r.extend(then, seconds, sums)
 	r.next, r.counted = r.next+seconds, now.Totals

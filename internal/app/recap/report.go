@@ -69,7 +69,7 @@ func reportOf(records []Record, listed []fleet.Server, charts Window) (r Report)
 		if s.People != nil && !s.contested {
 			r.UnknownS -= s.Seconds
 		}
-		if s.People.all() > r.Peak.all() {
+		if s.OnAir && s.People.all() > r.Peak.all() {
 			r.Peak, r.PeakAt = *s.People, s.from
 		}
 	}
