@@ -5,9 +5,11 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"time"
 
 	"umbra/internal/app/launch"
@@ -60,46 +62,63 @@ func runPeer(ctx context.Context, listen string, cfg peer.Config) (*peer.Peer, n
 	return p, cfg.Socket.Addr()
 }
 
-// startBroadcast starts an origin with one slot, and the relay. The link names the relay as its entry peer.
-func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()) {
+// runOrigin runs an origin with one slot until ctx ends, and prints its link. That names the relay as its entry peer.
+func runOrigin(ctx context.Context) {
 	public, key, err := ed25519.GenerateKey(nil)
 	check(err)
 	config := tree.OriginConfig{Key: key, Rate: streamRate, Began: unit.Instant(time.Now().UnixNano()), Reserve: func(uint64) {}}
-	config.Upload, config.Origins = oneSlot, []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(*host), originPort())}
+	config.Upload, config.Origins = oneSlot, []netip.AddrPort{addressFor(invite.UsualPort + 1)}
 	sink := make(signed, 16)
 	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: sink, Origin: &failover.BroadcasterConfig{OriginConfig: config}})
-	go encode(ctx, origin)
+	fmt.Println(invite.Link{Key: public, Origins: []invite.Address{invite.AddressOf(addr)}, Entries: []invite.Address{invite.AddressOf(addressFor(invite.UsualPort))}})
 	go shrink(origin, sink)
+	encode(ctx, origin)
+}
 
-	link = invite.Link{Key: public, Origins: []invite.Address{invite.AddressOf(addr)}}
+// addressFor returns one with a free port on loopback. On a real address the port is fixed, so that a firewall can name it.
+func addressFor(fixed uint16) netip.AddrPort {
+	addr := netip.MustParseAddr(*host)
+	if !addr.IsLoopback() {
+		return netip.AddrPortFrom(addr, fixed)
+	}
+	s, err := socket.Listen(net.JoinHostPort(*host, "0"))
+	check(err)
+	defer s.Close()
+	return s.Addr()
+}
+
+// startOrigin runs the origin in a process of its own, where the children cannot hold it up.
+func startOrigin(ctx context.Context) invite.Link {
+	self, err := os.Executable()
+	check(err)
+	cmd := exec.CommandContext(ctx, self, append([]string{"-origin"}, os.Args[1:]...)...)
+	output, err := cmd.StdoutPipe()
+	check(err)
+	_, err = launch.Start(cmd)
+	check(err)
+	var text string
+	_, err = fmt.Fscan(output, &text)
+	check(err)
+	link, err := invite.Parse(text)
+	check(err)
+	return link
+}
+
+// startBroadcast starts the origin and the relay.
+func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()) {
+	onItsCores := setCoresAside(*cores)
+	link = startOrigin(ctx)
 	folder, err := os.MkdirTemp("", "relaybench")
 	check(err)
-	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", relayAddress())
+	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", link.Entries[0].String())
 	cmd.Stderr = os.Stderr
-	giveCores(cmd, *cores)
-	relay, ready, err := launch.StartNode(ctx, cmd)
+	relay, _, err := launch.StartNode(ctx, onItsCores(cmd))
 	check(err)
-	link.Entries = []invite.Address{invite.AddressOf(netip.MustParseAddrPort(ready.Listen))}
 	wait.For(ctx, settleFor)
 	return link, cmd.Process.Pid, func() {
 		relay.Kill()
 		os.RemoveAll(folder)
 	}
-}
-
-// On a real address the ports are fixed, so that a firewall can name them.
-func originPort() uint16 {
-	if netip.MustParseAddr(*host).IsLoopback() {
-		return 0
-	}
-	return invite.UsualPort + 1
-}
-
-func relayAddress() string {
-	if originPort() == 0 {
-		return net.JoinHostPort(*host, "0")
-	}
-	return netip.AddrPortFrom(netip.MustParseAddr(*host), invite.UsualPort).String()
 }
 
 func encode(ctx context.Context, origin *peer.Peer) {

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// giveCores has cmd run on so many of this process's cores, and moves this process to the others.
-func giveCores(cmd *exec.Cmd, count int) {
+// setCoresAside moves this process off so many of its cores. It returns a function that has a command run on those.
+func setCoresAside(count int) func(*exec.Cmd) *exec.Cmd {
 	var allowed unix.CPUSet
 	check(unix.SchedGetaffinity(0, &allowed))
 	var all []string
@@ -28,5 +28,8 @@ func giveCores(cmd *exec.Cmd, count int) {
 	taskset, err := exec.LookPath("taskset")
 	check(err)
 	check(exec.Command(taskset, "--all-tasks", "--cpu-list", "--pid", strings.Join(all[count:], ","), strconv.Itoa(os.Getpid())).Run())
-	cmd.Path, cmd.Args = taskset, append([]string{taskset, "--cpu-list", strings.Join(all[:count], ",")}, cmd.Args...)
+	return func(cmd *exec.Cmd) *exec.Cmd {
+		cmd.Path, cmd.Args = taskset, append([]string{taskset, "--cpu-list", strings.Join(all[:count], ",")}, cmd.Args...)
+		return cmd
+	}
 }

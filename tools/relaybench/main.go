@@ -1,7 +1,7 @@
 //go:build linux
 
 // Relaybench measures what it costs one relay to feed many programs or browsers, and checks that each of them gets every chunk.
-// The relay is the real program, on cores of its own. The origin and the children are the product's own nodes, all in this process.
+// The relay is the real program, on cores of its own. The origin and the children are the product's own nodes, and the children are all in this process.
 //
 //	go run ./tools/relaybench -by rtp -cores 5 -children 4000 -upload 12Gbps    # stand-ins for browsers
 //	go run ./tools/relaybench -by rtp -cores 6 -children 15000 -small
@@ -32,22 +32,23 @@ import (
 )
 
 var (
-	umbra    = flag.String("umbra", "bin/umbra", "the program to measure")
-	children = flag.Int("children", 400, "how many children to run")
-	cores    = flag.Int("cores", 1, "how many cores the relay gets")
-	small    = flag.Bool("small", false, "the children are browsers that watch the small picture")
-	joins    = flag.Int("joins", 200, "how many children start each second")
-	storm    = flag.Int("storm", 0, "how many more browsers each second connect, open a lane and leave")
-	sockets  = flag.Bool("sockets", false, "give each stand-in a socket of its own, so that the relay pays for cutting trains up and for waking each reader")
-	length   = flag.Duration("time", 20*time.Second, "how long to measure, once all of them play")
-	churn    = flag.Float64("churn", 0, "the share of the children that vanishes, and is replaced, each minute")
-	host     = flag.String("host", "127.0.0.1", "the address of the origin and the relay")
-	upload   = flag.String("upload", "10Gbps", "the relay's declared upload")
-	linkText = flag.String("link", "", "run only children, of this broadcast")
-	by       = flag.String("by", "udp", "how the children connect: udp as programs, or rtp or channel as browsers")
-	chromium = flag.Bool("chromium", false, "have a real browser watch too")
-	tooMany  = flag.Bool("too-many", false, "the children are more than the relay can feed, so only those that it admits must play")
-	floor    = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
+	umbra      = flag.String("umbra", "bin/umbra", "the program to measure")
+	children   = flag.Int("children", 400, "how many children to run")
+	cores      = flag.Int("cores", 1, "how many cores the relay gets")
+	small      = flag.Bool("small", false, "the children are browsers that watch the small picture")
+	joins      = flag.Int("joins", 200, "how many children start each second")
+	storm      = flag.Int("storm", 0, "how many more browsers each second connect, open a lane and leave")
+	sockets    = flag.Bool("sockets", false, "give each stand-in a socket of its own, so that the relay pays for cutting trains up and for waking each reader")
+	length     = flag.Duration("time", 20*time.Second, "how long to measure, once all of them play")
+	churn      = flag.Float64("churn", 0, "the share of the children that vanishes, and is replaced, each minute")
+	host       = flag.String("host", "127.0.0.1", "the address of the origin and the relay")
+	upload     = flag.String("upload", "10Gbps", "the relay's declared upload")
+	onlyOrigin = flag.Bool("origin", false, "run only the origin")
+	linkText   = flag.String("link", "", "run only children, of this broadcast")
+	by         = flag.String("by", "udp", "how the children connect: udp as programs, or rtp or channel as browsers")
+	chromium   = flag.Bool("chromium", false, "have a real browser watch too")
+	tooMany    = flag.Bool("too-many", false, "the children are more than the relay can feed, so only those that it admits must play")
+	floor      = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
 )
 
 func main() {
@@ -62,6 +63,8 @@ func main() {
 		log.Fatal("-small and -storm need -by rtp or -by channel")
 	case *joins < 1 || *cores < 1:
 		log.Fatal("-joins and -cores must be at least 1")
+	case *onlyOrigin:
+		runOrigin(ctx)
 	case *floor:
 		measureFloor(ctx)
 	case *linkText != "":
