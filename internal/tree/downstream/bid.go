@@ -38,13 +38,13 @@ func (b *bid) judge() (ledger.Terms, *child) {
 	if holder := b.standIn(b.now, b.asker.ID, b.Ticket); holder != nil && b.orphaned() && b.room() <= 0 {
 		return ledger.Reclaiming, holder
 	}
-	if holder := b.firstToGo(b.isOwedBy); holder != nil && b.room() <= 0 {
+	if holder := b.debtor(); holder != nil {
 		return ledger.Pressing, holder
 	}
 	switch {
 	case b.mayBorrow():
 		return ledger.OnCredit, nil
-	case moving > b.movesAtOnce():
+	case moving > b.movesAtOnce() || !b.mayContest():
 		return ledger.Refused, nil
 	case b.room() < 0 && b.adoptee() != nil:
 		return ledger.Adopting, b.adoptee()
@@ -63,6 +63,19 @@ func (b *bid) judge() (ledger.Terms, *child) {
 		return ledger.Refused, nil
 	}
 	return inPlaceOf(ledger.Pressing, b.firstToGo(b.outweighs))
+}
+
+// debtor returns a child that owes the asker its place, if there is no other, or nil.
+func (b *bid) debtor() *child {
+	if b.room() > 0 || !b.node.Account.Owes() || !b.mayLook(b.now) {
+		return nil
+	}
+	return b.firstToGo(b.isOwedBy)
+}
+
+// mayContest reports whether to look for a child that gives the asker its place. Most who find a server full are leaves, for which none would.
+func (b *bid) mayContest() bool {
+	return (b.Self.Room > 0 || b.Intent == wire.Climb || b.Intent == wire.Displaced || b.heavy()) && b.mayLook(b.now)
 }
 
 func inPlaceOf(t ledger.Terms, holder *child) (ledger.Terms, *child) {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -53,7 +54,7 @@ type child struct {
 func (ch *child) id() identity.ID { return ch.link.Peer.ID }
 
 // suspect reports whether the child has missed reports, or one of its orphans has said that it failed, since it was last heard.
-func (ch *child) suspect() bool { return ch.lease.Silent }
+func (ch *child) suspect() bool { return ch.lease.Silent() }
 
 // dormant reports whether the child has missed its reports. It is sent nothing but pulses then, because it may have left.
 func (ch *child) dormant(now unit.Instant) bool {
@@ -83,8 +84,10 @@ func (ch *child) movable(to *wire.Contact) bool {
 
 // Children are the peers that a node feeds, and the slots that they leave.
 type Children struct {
-	node *local.Node
-	list []*child // largest subtree first
+	node  *local.Node
+	list  []*child    // largest subtree first
+	seats []*child    // by seat, less one; nil where that is free
+	looks unit.Bucket // one byte for each child that requests have had it look at
 
 	backloggedUntil      unit.Instant // the headroom is needed by a child that is catching up
 	promises             []promise
@@ -107,7 +110,7 @@ type Children struct {
 func (cs *Children) Len() int { return len(cs.list) }
 
 // Staying returns the number of children that are neither leaving nor thought to have failed.
-func (cs *Children) Staying() int { return cs.count((*child).staying) }
+func (cs *Children) Staying() int { return cs.node.Account.Staying() }
 
 func (cs *Children) count(match func(*child) bool) (count int) {
 	for _, ch := range cs.list {
@@ -147,8 +150,13 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 }
 
 // firstToGo returns the staying child with the lowest rank among those that match, or nil.
-func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
-	for _, ch := range cs.list {
+func (cs *Children) firstToGo(match func(*child) bool) *child { return group(cs.list).firstToGo(match) }
+
+// group is some of a node's children.
+type group []*child
+
+func (g group) firstToGo(match func(*child) bool) (first *child) {
+	for _, ch := range g {
 		if ch.staying() && match(ch) && (first == nil || ledger.Compare(&ch.lease, &first.lease) < 0) {
 			first = ch
 		}
@@ -157,12 +165,26 @@ func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 }
 
 // predecessor returns the sibling whose place a child is taking, or nil.
-func (cs *Children) predecessor(ch *child) *child {
-	lease := ch.lease.Predecessor()
+func (cs *Children) predecessor(ch *child) *child { return cs.holderOf(ch.lease.Predecessor()) }
+
+// holderOf returns nil for nil.
+func (cs *Children) holderOf(lease *ledger.Lease) *child {
 	if lease == nil {
 		return nil
 	}
-	return cs.list[slices.IndexFunc(cs.list, func(other *child) bool { return &other.lease == lease })]
+	return cs.inSeat(lease.Seat)
+}
+
+// named returns the child with an ID, or nil.
+func (cs *Children) named(id identity.ID) *child {
+	c := cs.node.Conns.FindFrom(id, func(c *conn.Conn) bool {
+		l, ok := c.Role.(*link)
+		return ok && l.child != nil
+	})
+	if c == nil {
+		return nil
+	}
+	return c.Role.(*link).child
 }
 
 // weakestMovable chooses among those that have failed to move least often, because the fault may have been theirs.
@@ -202,23 +224,33 @@ func (cs *Children) fromRandom() iter.Seq[*child] {
 }
 
 func (cs *Children) inSeat(seat uint16) *child {
-	if i := slices.IndexFunc(cs.list, func(ch *child) bool { return ch.seat == seat }); i >= 0 {
-		return cs.list[i]
+	if seat == 0 || int(seat) > len(cs.seats) {
+		return nil
 	}
-	return nil
+	return cs.seats[seat-1]
 }
 
 func (cs *Children) add(now unit.Instant, ch *child) {
-	for ch.seat = 1; cs.inSeat(ch.seat) != nil; {
-		ch.seat++
+	free := len(cs.seats)
+	if free == len(cs.list) {
+		cs.seats = append(cs.seats, nil)
+	} else {
+		free = slices.Index(cs.seats, nil)
 	}
+	cs.seats[free], ch.seat, ch.lease.Seat = ch, uint16(free+1), uint16(free+1)
 	ch.link.child, ch.link.client = ch, 0
 	if i := cs.promisedTo(ch.id(), ch.intent); i >= 0 {
 		cs.promises = slices.Delete(cs.promises, i, i+1)
 	}
+	if cs.many() { // the next round sorts the others
+		at := sort.Search(len(cs.list), func(i int) bool { return cs.list[i].rank.Size < ch.rank.Size })
+		cs.list = slices.Insert(cs.list, at, ch)
+		cs.noteBacklog(now, group{ch})
+		return
+	}
 	cs.list = append(cs.list, ch)
 	cs.sort()
-	cs.noteBacklog(now)
+	cs.noteBacklog(now, cs.list)
 }
 
 func (cs *Children) sort() {
@@ -227,7 +259,8 @@ func (cs *Children) sort() {
 
 func (cs *Children) remove(gone *child) {
 	gone.link.child = nil
-	cs.list = slices.DeleteFunc(cs.list, func(ch *child) bool { return ch == gone })
+	i := slices.Index(cs.list, gone)
+	cs.list, cs.seats[gone.seat-1] = slices.Delete(cs.list, i, i+1), nil
 	gone.lease.End()
 }
 

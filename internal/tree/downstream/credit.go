@@ -21,15 +21,23 @@ func (cs *Children) mayTrail(ch *child) time.Duration {
 
 // measure gives the ledger what it decides by: the budget, and each child's times.
 func (cs *Children) measure() {
+	cs.measureBudget()
+	store := cs.node.Store
+	for _, ch := range cs.list {
+		ch.measureMove()
+		ch.lease.SetInHand(cs.mayTrail(ch) - store.Behind(ch.out.Next(store)))
+	}
+}
+
+func (cs *Children) measureBudget() {
 	if cs.node.Twin != nil {
 		cs.node.Account.Ledger.Refresh()
 	}
 	cs.node.UpdateAccount()
-	store := cs.node.Store
-	for _, ch := range cs.list {
-		ch.lease.MoveTime = tuning.MoveTime + tuning.MoveTrips*tuning.Distance(ch.link.RTT)
-		ch.lease.InHand = cs.mayTrail(ch) - store.Behind(ch.out.Next(store))
-	}
+}
+
+func (ch *child) measureMove() {
+	ch.lease.MoveTime = tuning.MoveTime + tuning.MoveTrips*tuning.Distance(ch.link.RTT)
 }
 
 // updateCredit notes how far the leaves may fall behind this node. It also lets the node fill its upload to the brim

@@ -104,7 +104,7 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		d.Children.awaited.reached(now) // this is the first packet on a new connection, so the dialler has had its answer
 	}
 	if l.child != nil {
-		l.child.lease.Silent = false
+		l.child.lease.SetSilent(false)
 	}
 	switch m := p.Msg.(type) {
 	case *wire.Attach:
@@ -151,6 +151,7 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 
 func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	wasChild := l.child != nil
+	awaited := wasChild && l.child.lease.Successor() != nil
 	d.node.Conns.Drop(now, l.Conn)
 	if wasChild && m.Failed && d.Children.Staying() == 0 && (d.twin == nil || d.twin.Children.Staying() == 0) {
 		d.source.Deserted(now)
@@ -158,7 +159,9 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	if wasChild && m.Swap {
 		d.Children.keepForExchange(now)
 	}
-	d.TellTrials(now)
+	if awaited || !d.Children.many() {
+		d.TellTrials(now)
+	}
 }
 
 // Closed says that a connection has closed.

@@ -82,7 +82,7 @@ func (mv *mover) shed(now unit.Instant) {
 	for _, ch := range slices.Clone(cs.list) {
 		mv.followUp(now, ch)
 	}
-	cs.noteBacklog(now)
+	cs.noteBacklog(now, cs.list)
 	unfit := mv.twin != nil && !mv.node.Account.Ledger.Fits()
 	if unfit {
 		mv.twin.children.measure()
@@ -97,7 +97,7 @@ func (mv *mover) shed(now unit.Instant) {
 	// Credit runs out, and a full upload would take a minute to clear a long backlog. So one child at a time moves, if there is room.
 	overfull := cs.Staying() > mv.node.MostFed() || cs.backlogged(now) && cs.Staying() > cs.slotsWithHeadroom()
 	if overfull && cs.count(func(ch *child) bool { return ch.lease.Leaving() && !ch.suspect() && !ch.lease.MustGo() }) == 0 {
-		mv.moveOne(now)
+		mv.move(now, 1)
 	}
 	mv.clearOpenHost(now)
 	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
@@ -108,9 +108,7 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		for range mv.movesDue() {
-			mv.moveOne(now)
-		}
+		mv.move(now, mv.movesDue())
 	}
 }
 
@@ -122,8 +120,11 @@ func (mv *mover) clearOpenHost(now unit.Instant) {
 		return
 	}
 	mv.clearAt = now.Add(tuning.MoveTime)
-	for range 1 + mv.children.Len()/oneIn {
-		ch := mv.children.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) && ch.rank.Size < tuning.LargeSubtree })
+	count := min(1+mv.children.Len()/oneIn, tuning.ManyChildren)
+	easy := func(ch *child) bool { return ch.movable(&nat.AnyHome) && ch.rank.Size < tuning.LargeSubtree }
+	candidates := mv.children.lowest(count, easy)
+	for range count {
+		ch := candidates.firstToGo(easy)
 		if ch == nil {
 			return
 		}
@@ -140,10 +141,15 @@ func (mv *mover) movesDue() int {
 	return 1 + (mv.children.Staying()-mv.node.Slots())/turns
 }
 
-// moveOne asks a child to move, if a place is known for it.
-func (mv *mover) moveOne(now unit.Instant) {
-	ch := easiest(mv.children.firstToGo)
-	if ch != nil {
+// move asks up to so many children to move, each if a place is known for it.
+func (mv *mover) move(now unit.Instant, count int) {
+	count = min(count, tuning.ManyChildren)
+	candidates := mv.children.lowest(count, func(ch *child) bool { return ch.movable(&nat.AnyHome) }, (*child).settled)
+	for range count {
+		ch := easiest(candidates.firstToGo)
+		if ch == nil {
+			return
+		}
 		mv.invite(now, ch, mv.placeOfItsOwn(now, ch)...)
 	}
 }
@@ -160,7 +166,7 @@ func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	l, n := &ch.lease, mv.node
-	l.Silent = l.Silent || ch.dormant(now)
+	l.SetSilent(l.Silent() || ch.dormant(now))
 	if l.State() == ledger.Pressed && !mv.source.Flowing(now) {
 		l.Extend(n.Rounds.Since(now)) // the child costs nothing then, and the whole tree may be waiting for the stream
 	}

@@ -66,7 +66,7 @@ func (st *Subtree) suggest(rank *wire.Rank, peer *wire.Contact, ch *child) []wir
 			}
 		}
 	}
-	for _, other := range st.children.list {
+	for _, other := range st.children.some() {
 		if other == ch || !other.counts() || n.Quitting {
 			continue
 		}
@@ -125,7 +125,7 @@ func (st *Subtree) ReserveHighestPlace(now unit.Instant, match func(*wire.Place)
 	if own := st.ownPlace(now); own != nil {
 		consider(own)
 	}
-	for _, ch := range st.children.list {
+	for _, ch := range st.children.some() {
 		if ch.summary != nil && ch.staying() {
 			for i := range ch.summary.Places {
 				consider(&ch.summary.Places[i])

@@ -18,6 +18,8 @@ type requests struct {
 	subtree  *Subtree
 	sender   *sender
 	mover    *mover
+	// granted has each standby and guest, and perhaps some that no longer are.
+	granted []*link
 }
 
 func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
@@ -49,22 +51,26 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	case !r.source.CanServe(now, m):
 		return wire.Stale
 	}
-	for _, ch := range slices.Backward(r.children.list) {
-		if ch.id() == l.Peer.ID {
-			// It has restarted, or has a new address. If the old one still runs, it goes on sending its subtree's counts, so the connection stays.
-			r.children.remove(ch)
-			ch.link.replaced = true
-		} else if ch.id() == m.Parent.ID && m.Silent && now.Sub(ch.link.HeardAt) > r.node.Tuning.Silence && !ch.onTrial() { // or it was the parent before it restarted
-			ch.lease.Silent = true
-		}
+	if ch := r.children.named(l.Peer.ID); ch != nil {
+		// It has restarted, or has a new address. If the old one still runs, it goes on sending its subtree's counts, so the connection stays.
+		r.children.remove(ch)
+		ch.link.replaced = true
 	}
-	r.children.measure()
+	if ch := r.children.named(m.Parent.ID); ch != nil && m.Silent && now.Sub(ch.link.HeardAt) > r.node.Tuning.Silence && !ch.onTrial() { // or it was the parent before it restarted
+		ch.lease.SetSilent(true)
+	}
+	if r.children.many() { // the children's times are those of the last round
+		r.children.measureBudget()
+	} else {
+		r.children.measure()
+	}
 	b := bid{Children: r.children, Attach: m, now: now, asker: &l.Peer.Contact}
 	terms, holder := b.judge()
 	if terms == ledger.Refused {
 		return wire.Full
 	}
 	ch := &child{link: l, rank: m.Rank, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}}
+	ch.measureMove()
 	var held *ledger.Lease
 	if holder != nil {
 		held = &holder.lease
@@ -72,6 +78,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	r.node.Account.Grant(now, &ch.lease, b.rank(), terms, held)
 	r.sender.start(now, ch, m)
 	r.children.add(now, ch)
+	r.sender.added(now, ch)
 	if holder != nil || terms == ledger.OnCredit && m.Rank.Size > 1 {
 		r.children.displacedAt = now
 	}
@@ -108,12 +115,16 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 			return wire.Descendant
 		}
 		// If the asker's parent is a child here, its failure frees its own slot.
-		room := r.children.roomFor(&l.Peer.Contact) + min(1, r.children.count(func(ch *child) bool { return ch.id() == m.Parent.ID }))
+		room := r.children.roomFor(&l.Peer.Contact)
+		if r.children.named(m.Parent.ID) != nil {
+			room++
+		}
 		if r.countClients(func(o *link) bool { return o.client == wire.Standby && o.clientOf == m.Parent.ID }) >= room {
 			return wire.Full
 		}
 	}
-	l.client = m.Intent
+	r.forgetClients()
+	l.client, r.granted = m.Intent, append(r.granted, l)
 	return wire.Granted
 }
 
@@ -129,10 +140,15 @@ func (r *requests) clients(kind wire.Intent) int {
 }
 
 func (r *requests) countClients(match func(*link) bool) (count int) {
-	for c := range r.node.Conns.All() {
-		if l, ok := c.Role.(*link); ok && match(l) {
+	r.forgetClients()
+	for _, l := range r.granted {
+		if match(l) {
 			count++
 		}
 	}
 	return count
+}
+
+func (r *requests) forgetClients() {
+	r.granted = slices.DeleteFunc(r.granted, func(l *link) bool { return l.client == 0 || r.node.Conns.Named(l.Name()) != l.Conn })
 }

@@ -45,7 +45,6 @@ const smallCatchUp = 0.25
 func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.SpareUpload()
-	s.outdated = true
 	ch.path.Host = wire.HostOf(ch.link.Peer.Addr.Addr())
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
@@ -82,7 +81,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	}
 	// It takes its turn with the siblings, wherever they have got to.
 	turn := store.Tip().Time
-	for _, sibling := range s.children.list {
+	for _, sibling := range s.children.newest() {
 		if next := sibling.out.Next(store); next != nil {
 			turn = min(turn, s.turn(now, sibling, next))
 		}
@@ -92,6 +91,16 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 		priority := min(tuning.PriorityBacklog, time.Duration(float64(tuning.PriorityTime)*float64(n.Uplink.Capacity())/float64(n.Rate)))
 		ch.handicap = max(0, store.Tip().Time.Sub(first.Time)-priority)
 	}
+}
+
+// added gives a new child its turn. A server lines the others up afresh only for the next slice.
+func (s *sender) added(now unit.Instant, ch *child) {
+	if !s.children.many() {
+		s.outdated = true
+		return
+	}
+	ch.order = int32(s.children.Len())
+	s.lineUp(now, ch)
 }
 
 // catchesUp reports whether the spare upload would bring a new child from LiveStart(young) to live within that time.
@@ -104,7 +113,7 @@ func (s *sender) catchesUp(spare unit.Rate, young, within time.Duration) bool {
 // alone reports whether a new child would have the spare upload to itself, because no sibling is catching up.
 func (s *sender) alone(now unit.Instant, ch *child) bool {
 	store := s.node.Store
-	return !slices.ContainsFunc(s.children.list, func(sibling *child) bool {
+	return !slices.ContainsFunc(s.children.newest(), func(sibling *child) bool {
 		next := sibling.out.Next(store)
 		return sibling != ch && !sibling.dormant(now) && next != nil && store.Tip().Time.Sub(next.Time) > tuning.JoinerCatchUp
 	})
@@ -257,9 +266,7 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	case ch.lease.State() == ledger.OnTrial && s.children.overrun():
 		return tip.Time.Add(-time.Hour)
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
-	case ch.lease.Leaving() && slices.ContainsFunc(children, func(o *child) bool {
-		return o.lease.Predecessor() == &ch.lease && o.lease.Adopts() && o.out.StartsAfter(next.Pos)
-	}):
+	case ch.lease.Leaving() && s.adopterLacks(ch, next.Pos):
 		return next.Time
 	case ch.leaf() && ch.lease.State() == ledger.Pressed,
 		ch.leaf() && !ch.lease.MustGo() && (backlog < tuning.PriorityBacklog || backlog <= s.children.mayTrail(ch) && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
@@ -273,6 +280,12 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 		return turn.Add(tuning.Yield)
 	}
 	return turn
+}
+
+// adopterLacks reports whether a child is to move below a sibling that will never have a slice.
+func (s *sender) adopterLacks(ch *child, pos chunk.Pos) bool {
+	o := s.children.holderOf(ch.lease.Successor())
+	return o != nil && o.lease.Adopts() && o.out.StartsAfter(pos)
 }
 
 // leafTurn puts a leaf behind the children that relay, until it has waited for LeafWait. The time of the newest slice stands for the present.

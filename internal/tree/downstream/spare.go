@@ -102,7 +102,7 @@ func (cs *Children) roomFor(orphan *wire.Contact) int {
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {
-	return len(cs.list) > cs.node.MostKept() && len(cs.list)-cs.count((*child).suspect) > cs.node.MostKept()
+	return cs.node.Account.Heard() > cs.node.MostKept()
 }
 
 func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
@@ -110,9 +110,9 @@ func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backlogg
 // noteBacklog looks for a child that is far behind this node, and so close to losing chunks. Its
 // handicap wears off, so that its siblings fall a little behind and it catches up that much sooner.
 // A newcomer's first chunk does not count, nor does a child that its own downlink holds back.
-func (cs *Children) noteBacklog(now unit.Instant) {
+func (cs *Children) noteBacklog(now unit.Instant, among group) {
 	store := cs.node.Store
-	for _, ch := range cs.list {
+	for _, ch := range among {
 		limit := tuning.PriorityBacklog
 		if ch.rank.Size <= 1 {
 			limit *= 2

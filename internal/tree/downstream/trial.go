@@ -23,7 +23,7 @@ func (cs *Children) mayTry(now unit.Instant, joiner *wire.Contact) bool {
 
 // overrun reports whether the upload does not feed the children, even without those on trial.
 func (cs *Children) overrun() bool {
-	return cs.count(func(ch *child) bool { return !ch.onTrial() && !ch.suspect() }) > cs.node.MostFed()
+	return cs.node.Account.Heard()-cs.node.Account.Trials() > cs.node.MostFed()
 }
 
 // held reports whether a child is a joiner that has come while this node is on trial. It has nothing to lose yet, so it adds no weight to the node's claim.

@@ -18,6 +18,8 @@ type Account struct {
 	// Shortages counts the evictions.
 	Shortages int
 
+	tally           tally
+	toGo            shortlist // empty outside Settle
 	leases, counted int
 	fitted          int  // the leases that were booked when all last fitted the budget
 	gone            bool // as of the last Settle
@@ -62,6 +64,7 @@ func (a *Account) Grant(now unit.Instant, l *Lease, rank Rank, terms Terms, hold
 	l.account, l.rank, l.terms, l.since, l.fitted, l.budget = a, rank, terms, now, a.Slots, a.Ledger.Budget.Rate
 	a.Ledger.leases = append(a.Ledger.leases, l)
 	a.leases++
+	retally(l)
 	switch terms {
 	case Adopting, Exchanging:
 		l.predecessor, holder.successor = holder, l
@@ -91,37 +94,35 @@ func (a *Account) Beside() (rate unit.Rate, leases int) {
 // Leases returns how many leases the account has, in any state.
 func (a *Account) Leases() int { return a.leases }
 
-// Counted returns what Booked was after the last Grant, End or Settle. It takes no look at the leases.
+// Counted returns what Booked was after the last Grant, End or Settle.
 func (a *Account) Counted() int { return a.counted }
 
 // Booked returns how many of the account's leases count against the budget.
-func (a *Account) Booked() (count int) {
-	for _, l := range a.Ledger.leases {
-		if l.account == a && l.booked() {
-			count++
-		}
-	}
-	return count
-}
+func (a *Account) Booked() int { return a.count(isBooked) }
 
 // Overdraft returns how many of the account's leases are fed in full beside the booked ones.
-func (a *Account) Overdraft() (count int) {
-	for _, l := range a.Ledger.leases {
-		if l.account == a && l.fed() && !l.booked() {
-			count++
-		}
-	}
-	return count
-}
+func (a *Account) Overdraft() int { return a.count(isFed) - a.count(isBooked) }
+
+// Staying returns how many are neither leaving nor thought to have failed.
+func (a *Account) Staying() int { return a.count(isStaying) }
+
+// Heard returns how many are not thought to have failed.
+func (a *Account) Heard() int { return a.count(isHeard) }
+
+// Trials returns how many of those have the claim Joining.
+func (a *Account) Trials() int { return a.count(isJoining) }
+
+// Owes reports whether any has the claim Owed.
+func (a *Account) Owes() bool { return a.count(isOwed) > 0 }
 
 // MayLend reports whether the leaves have the credit for one more child, which has the given time in hand.
 // They have none while a child has been told that it cannot stay.
 func (a *Account) MayLend(rank Rank, inHand time.Duration) bool {
 	b := a.Ledger
-	if b.lowest(func(l *Lease) bool { return l.MustGo() && !l.Silent }) != nil {
+	if b.anyTold() {
 		return false
 	}
-	sum, loan := b.sum(), &Lease{account: a, rank: rank, InHand: inHand}
-	sum.add(loan)
+	sum, loan := b.sum(), Lease{rank: rank, inHand: inHand}
+	sum.add(loan.tally(), a.Cost)
 	return sum.lasts(b.Budget, tuning.LoanLasts)
 }

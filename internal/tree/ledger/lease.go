@@ -40,11 +40,15 @@ func (s State) String() string {
 
 // Lease is one child's share of a budget. It must not be copied after Grant.
 type Lease struct {
-	// The node measures these, and sets them before it asks the ledger for a decision.
-	MoveTime time.Duration // that the child needs to find another parent
-	InHand   time.Duration // how much later it may get, if it is a leaf
-	Silent   bool          // it seems to have failed; it keeps its room against joiners, but not against orphans
+	// MoveTime is what the child needs to find another parent. The node sets it before it asks the ledger for a decision.
+	MoveTime time.Duration
+	// Seat is the node's own number for the child.
+	Seat uint16
 
+	silent     bool
+	ended      bool
+	inHand     time.Duration
+	tallied    tally // what the account's tally has for it
 	account    *Account
 	state      State
 	due        unit.Instant // when the state has had its time
@@ -66,6 +70,23 @@ func (l *Lease) State() State { return l.state }
 // Rank returns the lease's rank.
 func (l *Lease) Rank() Rank { return l.rank }
 
+// Silent reports whether the child seems to have failed. It then keeps its room against joiners, but not against orphans.
+func (l *Lease) Silent() bool { return l.silent }
+
+// SetSilent changes that.
+func (l *Lease) SetSilent(silent bool) {
+	if silent != l.silent {
+		l.silent = silent
+		retally(l, l.predecessor)
+	}
+}
+
+// SetInHand says how much later the child may get, if it is a leaf.
+func (l *Lease) SetInHand(d time.Duration) {
+	l.inHand = d
+	retally(l)
+}
+
 // Cost returns the bits a second that the lease takes from the budget.
 func (l *Lease) Cost() unit.Rate { return l.account.Cost }
 
@@ -78,6 +99,9 @@ func (l *Lease) Since() unit.Instant { return l.since }
 // Predecessor returns the lease whose place this one is taking, or nil.
 func (l *Lease) Predecessor() *Lease { return l.predecessor }
 
+// Successor returns the lease that is taking this one's place, or nil.
+func (l *Lease) Successor() *Lease { return l.successor }
+
 // Left returns the time that the present state has left. It means nothing for Held and OnTrial.
 func (l *Lease) Left(now unit.Instant) time.Duration { return l.due.Sub(now) }
 
@@ -88,14 +112,14 @@ func (l *Lease) Leaving() bool { return l.state >= Promised }
 func (l *Lease) MustGo() bool { return l.state >= Pressed }
 
 // Stays reports whether the child is neither leaving nor thought to have failed.
-func (l *Lease) Stays() bool { return !l.Leaving() && !l.Silent }
+func (l *Lease) Stays() bool { return !l.Leaving() && !l.silent }
 
 // fed reports whether the child gets the whole stream.
-func (l *Lease) fed() bool { return l.state != Evicted && !l.Silent }
+func (l *Lease) fed() bool { return l.state != Evicted && !l.silent }
 
 // booked reports whether the lease counts against the budget. An invited child does, unless a successor counts for it, because it may well stay.
 func (l *Lease) booked() bool {
-	return !l.MustGo() && !l.Silent && (l.successor == nil || l.successor.Silent)
+	return !l.MustGo() && !l.silent && (l.successor == nil || l.successor.silent)
 }
 
 // Overdue reports whether the child gets only what the others leave: it was evicted and has had half its time to go, or it is a joiner that has had all of it.
@@ -131,6 +155,7 @@ func (l *Lease) Rerank(size, slots int, age time.Duration, roomFailed bool) {
 	case won && r.Claim == Owed, r.Claim == BringsRoom && slots == 0:
 		r.Claim = Plain
 	}
+	retally(l)
 }
 
 // Invite records that the child has been told of other places. A second invitation gives it no more time.
@@ -177,6 +202,7 @@ func (l *Lease) Keep() {
 		l.rank.Claim = Plain
 	}
 	l.state = Held
+	retally(l)
 }
 
 // Release gives up the place that this lease was to take. The predecessor stays, unless it must go for a reason of its own.
@@ -192,14 +218,17 @@ func (l *Lease) Release() {
 	p.Keep()
 	if l.terms == Exchanging {
 		l.intrudes, l.rank.Claim, l.rank.Size = true, Owed, 1
+		retally(l)
 	}
 }
 
 // End takes the lease out of the ledger, because the child has gone.
 func (l *Lease) End() {
 	a := l.account
-	a.Ledger.leases = slices.DeleteFunc(a.Ledger.leases, func(other *Lease) bool { return other == l })
+	i := slices.Index(a.Ledger.leases, l)
+	a.Ledger.leases, l.ended = slices.Delete(a.Ledger.leases, i, i+1), true
 	a.leases--
+	retally(l)
 	l.Release()
 	if s := l.successor; s != nil {
 		s.predecessor, l.successor = nil, nil
@@ -210,7 +239,10 @@ func (l *Lease) End() {
 	a.Ledger.recount()
 }
 
-func (l *Lease) enter(now unit.Instant, s State) { l.state, l.due = s, now.Add(l.MoveTime) }
+func (l *Lease) enter(now unit.Instant, s State) {
+	l.state, l.due = s, now.Add(l.MoveTime)
+	retally(l)
+}
 
 // searched reports whether the child has lately had its full time to find another parent.
 // That counts while two siblings could have theirs, so that they are not pressed in turn for ever.

@@ -55,6 +55,9 @@ func (b *Ledger) Settle(now unit.Instant) {
 			l.Evict(now)
 		}
 	}
+	for _, a := range b.accounts {
+		a.toGo = nil
+	}
 	b.recount()
 }
 
@@ -91,7 +94,7 @@ func (b *Ledger) review(now unit.Instant) {
 		switch {
 		case l.Left(now) > 0:
 		case l.state == Pressed && l.rank.Claim == Joining:
-			if l.rank.Size > 1 && !l.Silent { // viewers have come to depend on it, so its going is a shortage
+			if l.rank.Size > 1 && !l.silent { // viewers have come to depend on it, so its going is a shortage
 				l.Evict(now)
 			}
 		case l.state == Pressed, l.state == Invited && l.successor == nil:
@@ -103,10 +106,11 @@ func (b *Ledger) review(now unit.Instant) {
 // reprieve lets those that must go stay, highest first, while the budget feeds them without credit.
 // One that has found no place also stays if it has come to outweigh a sibling, which then goes instead.
 func (b *Ledger) reprieve(now unit.Instant) {
-	mayStay := func(l *Lease) bool { return l.MustGo() && !l.Silent && (l.rank.Claim != Joining || l.rank.Size > 1) }
-	for {
+	mayStay := func(l *Lease) bool { return l.MustGo() && !l.silent && (l.rank.Claim != Joining || l.rank.Size > 1) }
+	var toStay shortlist
+	for b.anyTold() {
 		sum := b.sum()
-		l := b.highest(func(l *Lease) bool {
+		l := toStay.pick(b, 1, func(l *Lease) bool {
 			return mayStay(l) && load{count: sum.count + 1, cost: sum.cost + l.Cost()}.within(b.Budget)
 		})
 		if l == nil {
@@ -149,11 +153,14 @@ func (b *Ledger) nextToGo() (next *Lease) {
 // nextToGo returns the account's lease with the lowest rank, or nil. When the upload has gone, those on the overdraft count too, because they are fed from it.
 func (a *Account) nextToGo() *Lease {
 	b := a.Ledger
-	viewer := b.lowest(func(l *Lease) bool {
+	if a.count(isFed) == 0 {
+		return nil
+	}
+	viewer := a.toGo.pick(b, -1, func(l *Lease) bool {
 		return l.account == a && l.rank.Claim != Joining && (l.booked() || a.gone && l.fed())
 	})
 	// A trial takes only its predecessor's room, so ending it would not save a leaf. It is also that leaf's best hope of a place.
-	if viewer != nil && viewer.rank.Size <= 1 {
+	if viewer != nil && viewer.rank.Size <= 1 || a.Trials() == 0 {
 		return viewer
 	}
 	return cmp.Or(b.lowest(func(l *Lease) bool { return l.account == a && l.rank.Claim == Joining && l.booked() }), viewer)
@@ -181,6 +188,27 @@ func (b *Ledger) pick(sign int, match func(*Lease) bool) (best *Lease) {
 	return best
 }
 
+// A shortlist lets a server pick thousands of leases, one after another, with one look at them all.
+type shortlist []*Lease
+
+// pick is Ledger.pick. Each lease that it returns must have stopped matching before another is returned.
+func (s *shortlist) pick(b *Ledger, sign int, match func(*Lease) bool) *Lease {
+	if len(b.leases) <= tuning.ManyChildren {
+		return b.pick(sign, match)
+	}
+	for len(*s) > 0 && !match((*s)[0]) {
+		*s = (*s)[1:]
+	}
+	if len(*s) == 0 {
+		*s = slices.DeleteFunc(slices.Clone(b.leases), func(l *Lease) bool { return !match(l) })
+		slices.SortFunc(*s, func(x, y *Lease) int { return -sign * Compare(x, y) })
+	}
+	if len(*s) == 0 {
+		return nil
+	}
+	return (*s)[0]
+}
+
 // Compare orders leases by rank. Of two with the same rank, the newer is the lower.
 func Compare(a, b *Lease) int { return cmp.Or(a.rank.Compare(b.rank), cmp.Compare(b.since, a.since)) }
 
@@ -196,19 +224,15 @@ type load struct {
 }
 
 func (b *Ledger) sum() (sum load) {
-	for _, l := range b.leases {
-		sum.add(l)
+	for _, a := range b.accounts {
+		sum.add(a.tally, a.Cost)
 	}
 	return sum
 }
 
-func (s *load) add(l *Lease) {
-	if l.booked() {
-		s.count, s.cost = s.count+1, s.cost+l.Cost()
-	}
-	if !l.MustGo() && !l.Silent && l.rank.Leaf() {
-		s.leaves, s.inHand = s.leaves+l.Cost(), s.inHand+l.Cost().Bytes(max(0, l.InHand))
-	}
+func (s *load) add(t tally, cost unit.Rate) {
+	s.count, s.cost = s.count+int(t.counts[isBooked]), s.cost+cost*unit.Rate(t.counts[isBooked])
+	s.leaves, s.inHand = s.leaves+cost*unit.Rate(t.counts[isLending]), s.inHand+cost.Bytes(t.inHand)
 }
 
 func (s load) within(b Budget) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -169,7 +170,7 @@ func TestAFallenBudgetCostsTheLeavesThatMatchIt(t *testing.T) {
 func TestLeavesLendOnlyTheTimeThatTheyHave(t *testing.T) {
 	_, a, _ := uplink(7 * unit.Mbps)
 	for range 3 {
-		a.grant(start, viewer(1, 0)).InHand = time.Second
+		a.grant(start, viewer(1, 0)).SetInHand(time.Second)
 	}
 	if a.MayLend(viewer(1, 0), 0) || !a.MayLend(viewer(1, 0), time.Second) {
 		t.Error("half a stream for 8 s does not take 4 s of credit")
@@ -190,18 +191,29 @@ func TestSettleKeepsItsInvariants(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"grant": func(t *rapid.T) {
 				l := b.accounts[count.Draw(t, "account")%2].grant(now, viewer(count.Draw(t, "size"), 0))
-				l.InHand = time.Duration(count.Draw(t, "in hand")) * time.Second
+				l.SetInHand(time.Duration(count.Draw(t, "in hand")) * time.Second)
 			},
 			"try": func(t *rapid.T) {
 				if holder := some(t); holder.state == Held && holder.predecessor == nil {
 					adopt(now, holder, Rank{Claim: Joining, Slots: 2})
 				}
 			},
+			"displace": func(t *rapid.T) {
+				if holder := some(t); holder.state == Held && holder.predecessor == nil {
+					terms := rapid.SampledFrom([]Terms{Exchanging, Pressing, Reclaiming}).Draw(t, "terms")
+					l := &Lease{MoveTime: tuning.MoveTime}
+					holder.account.Grant(now, l, viewer(1, 0), terms, holder)
+					checkTallies(t, b)
+					l.Release()
+					checkTallies(t, b)
+					l.End()
+				}
+			},
 			"invite": func(t *rapid.T) { some(t).Invite(now) },
 			"rerank": func(t *rapid.T) {
 				some(t).Rerank(1+count.Draw(t, "size"), count.Draw(t, "slots"), 0, count.Draw(t, "room") == 0)
 			},
-			"silence": func(t *rapid.T) { some(t).Silent = rapid.Bool().Draw(t, "silent") },
+			"silence": func(t *rapid.T) { some(t).SetSilent(rapid.Bool().Draw(t, "silent")) },
 			"end":     func(t *rapid.T) { some(t).End() },
 			"budget":  func(t *rapid.T) { b.setRate(unit.Rate(count.Draw(t, "rate")) * 2500 * unit.Kbps) },
 			"": func(t *rapid.T) {
@@ -211,7 +223,9 @@ func TestSettleKeepsItsInvariants(t *testing.T) {
 					before[l] = l.state
 					searched[l] = searched[l] || l.state == Pressed && now.Sub(pressedAt[l]) >= tuning.MoveTime
 				}
+				checkTallies(t, b)
 				b.Settle(now)
+				checkTallies(t, b)
 				checkFit(t, b)
 				for _, l := range b.leases {
 					switch {
@@ -225,6 +239,43 @@ func TestSettleKeepsItsInvariants(t *testing.T) {
 			},
 		})
 	})
+}
+
+func checkTallies(t *rapid.T, b *Ledger) {
+	for _, a := range b.accounts {
+		var fresh Account
+		for _, l := range b.leases {
+			if again := *l; l.account == a {
+				again.account, again.tallied = &fresh, tally{}
+				retally(&again)
+			}
+		}
+		if a.tally != fresh.tally {
+			t.Fatalf("the tally is %v, and a fresh one %v", a.tally, fresh.tally)
+		}
+	}
+}
+
+func TestAServerLetsItsLowestRanksGoAndItsHighestStay(t *testing.T) {
+	const children = 3 * tuning.ManyChildren
+	b, _, a := uplink(0)
+	feed := func(count int) {
+		b.setRate(a.Cost * unit.Rate(count))
+		b.Budget.Most = children
+	}
+	feed(children)
+	for _, age := range rand.Perm(children) {
+		a.grant(start, viewer(1, time.Duration(age)))
+	}
+	for _, count := range []int{children / 3, children / 2} {
+		feed(count)
+		b.Settle(start)
+		for _, l := range b.leases {
+			if l.Stays() != (int(l.rank.Age) >= children-count) {
+				t.Fatalf("with room for %d, the child of age %d is %v", count, l.rank.Age, l.state)
+			}
+		}
+	}
 }
 
 func checkFit(t *rapid.T, b *Ledger) {
@@ -247,7 +298,7 @@ func checkEviction(t *rapid.T, b *Ledger, l *Lease, searched bool) {
 		t.Fatal("a child is evicted before it has searched, though the upload is whole")
 	}
 	for _, kept := range b.leases {
-		if kept.account == l.account && kept.state == Held && !kept.Silent && kept.rank.Compare(l.rank) < 0 {
+		if kept.account == l.account && kept.state == Held && !kept.silent && kept.rank.Compare(l.rank) < 0 {
 			t.Fatalf("%+v is evicted, and %+v stays", l.rank, kept.rank)
 		}
 	}
