@@ -14,6 +14,9 @@ import (
 
 // setCoresAside moves this process off so many of its cores. It returns a function that has a command run on those.
 func setCoresAside(count int) func(*exec.Cmd) *exec.Cmd {
+	if count == 0 {
+		return func(cmd *exec.Cmd) *exec.Cmd { return cmd }
+	}
 	var allowed unix.CPUSet
 	check(unix.SchedGetaffinity(0, &allowed))
 	var all []string

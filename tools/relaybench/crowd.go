@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -23,9 +22,12 @@ import (
 )
 
 const (
-	// All must play within mostJoinTime of the last one's start, and none may be further than mostLag from live at its end.
-	mostJoinTime = time.Minute
-	mostLag      = 8 * time.Second
+	// Measuring begins once all play, or none has started to for mostJoinPause.
+	mostJoinPause = 8 * time.Second
+	// With -too-many it begins after mostJoinTime at the latest.
+	mostJoinTime = 25 * time.Second
+	// No child may be further than mostLag from live at its end.
+	mostLag = 8 * time.Second
 	// catchUpFor is given to the last joiners before lag counts, since each starts up to two chunks back. Losses count from the first.
 	catchUpFor = 3 * time.Second
 )
@@ -74,7 +76,7 @@ func (ch *child) Play(played *chunk.Chunk) {
 	c.played, ch.last, ch.playedAt = c.played+1, played.Seq, time.Now()
 }
 
-// gather starts the children, and returns once all of them play, or at once if they are too many for that.
+// gather starts the children, and returns once all of them play, or no more are let in.
 func gather(ctx context.Context, link invite.Link) *crowd {
 	c := &crowd{link: link, source: watchedSource(), hosts: newHosts(link.Loopback().IsValid())}
 	c.config.Verifier = &sharedVerifier{Verifier: chunk.NewVerifier(link.Key), watched: !*small}
@@ -82,17 +84,18 @@ func gather(ctx context.Context, link invite.Link) *crowd {
 	c.config.Entries, _ = invite.Resolve(ctx, link.Entries)
 	first := time.Now()
 	atRate(ctx, *children, *joins, func() { c.children = append(c.children, c.start(ctx)) })
-	for began := time.Now(); wait.For(ctx, 100*time.Millisecond); {
+	playing, roseAt := 0, time.Now()
+	for playing < *children && time.Since(roseAt) < mostJoinPause && wait.For(ctx, 100*time.Millisecond) {
 		c.mu.Lock()
-		playing := c.playing
+		if c.playing > playing {
+			playing, roseAt = c.playing, time.Now()
+		}
 		c.mu.Unlock()
-		if playing == *children || *tooMany {
+		if *tooMany && time.Since(first) > mostJoinTime {
 			break
-		} else if time.Since(began) > mostJoinTime {
-			log.Fatalf("only %d children play", playing)
 		}
 	}
-	fmt.Printf("joining took %.1f s\n", time.Since(first).Seconds())
+	fmt.Printf("%d joined in %.1f s\n", playing, roseAt.Sub(first).Seconds())
 	wait.For(ctx, catchUpFor)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -34,7 +34,7 @@ import (
 var (
 	umbra      = flag.String("umbra", "bin/umbra", "the program to measure")
 	children   = flag.Int("children", 400, "how many children to run")
-	cores      = flag.Int("cores", 1, "how many cores the relay gets")
+	cores      = flag.Int("cores", 1, "how many cores the relay has to itself; with 0 it shares them all")
 	small      = flag.Bool("small", false, "the children are browsers that watch the small picture")
 	joins      = flag.Int("joins", 200, "how many children start each second")
 	storm      = flag.Int("storm", 0, "how many more browsers each second connect, open a lane and leave")
@@ -61,8 +61,8 @@ func main() {
 		log.Fatal("-by takes udp, rtp or channel")
 	case *by == "udp" && (*small || *storm > 0):
 		log.Fatal("-small and -storm need -by rtp or -by channel")
-	case *joins < 1 || *cores < 1:
-		log.Fatal("-joins and -cores must be at least 1")
+	case *joins < 1 || *cores < 0:
+		log.Fatal("-joins must be at least 1, and -cores at least 0")
 	case *onlyOrigin:
 		runOrigin(ctx)
 	case *floor:

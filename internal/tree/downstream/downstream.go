@@ -183,7 +183,12 @@ func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
 }
 
 // FastestTimed returns a rate that the node's downlink surely carries, by the bursts that it has timed.
-func (d *Downstream) FastestTimed() unit.Rate { return d.auditor.downlink }
+func (d *Downstream) FastestTimed() unit.Rate {
+	if d.node.Uplink.Declared() { // an operator's line receives at least what it sends
+		return max(d.auditor.downlink, d.node.Uplink.Line())
+	}
+	return d.auditor.downlink
+}
 
 // AnswerProbes tells peers that are measuring their upload what arrived, and returns when to call it next.
 func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.auditor.answerProbes(now) }
