@@ -5,13 +5,16 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
 	"time"
 
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/peer"
 	"umbra/internal/base/unit"
@@ -104,21 +107,38 @@ func startOrigin(ctx context.Context) invite.Link {
 	return link
 }
 
+// relay is the process that is measured.
+type relay struct {
+	pid  int
+	http string
+	stop func()
+}
+
+// uploadMbps returns the least of the relay's line and what it thinks that its processor can send.
+func (r relay) uploadMbps() float64 {
+	var status httpapi.Status
+	response, err := http.Get(r.http + "/status")
+	check(err)
+	defer response.Body.Close()
+	check(json.NewDecoder(response.Body).Decode(&status))
+	return status.UploadMbps
+}
+
 // startBroadcast starts the origin and the relay.
-func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()) {
+func startBroadcast(ctx context.Context) (invite.Link, relay) {
 	onItsCores := setCoresAside(*cores)
-	link = startOrigin(ctx)
+	link := startOrigin(ctx)
 	folder, err := os.MkdirTemp("", "relaybench")
 	check(err)
 	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", link.Entries[0].String())
 	cmd.Stderr = os.Stderr
-	relay, _, err := launch.StartNode(ctx, onItsCores(cmd))
+	process, ready, err := launch.StartNode(ctx, onItsCores(cmd))
 	check(err)
 	wait.For(ctx, settleFor)
-	return link, cmd.Process.Pid, func() {
-		relay.Kill()
+	return link, relay{cmd.Process.Pid, ready.HTTP, func() {
+		process.Kill()
 		os.RemoveAll(folder)
-	}
+	}}
 }
 
 func encode(ctx context.Context, origin *peer.Peer) {

@@ -157,6 +157,13 @@ func (c *crowd) end(ch *child) {
 	}
 }
 
+// fed returns how many children have played.
+func (c *crowd) fed() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.playing
+}
+
 // report exits with 1 unless every child got every chunk.
 func (c *crowd) report() {
 	c.mu.Lock()

@@ -79,7 +79,8 @@ func main() {
 }
 
 func measureRelay(ctx context.Context) {
-	link, pid, stop := startBroadcast(ctx)
+	link, relay := startBroadcast(ctx)
+	pid := relay.pid
 	fmt.Printf("relay: process %d\nlink: %v\n", pid, link)
 	_, alone := procs.Usage(pid)
 	reportChromium := func() {}
@@ -94,13 +95,13 @@ func measureRelay(ctx context.Context) {
 		calling.Go(func() { crowd.callers(ctx) })
 	}
 	crowd.watch(ctx)
-	fed := *children - crowd.waiting
+	fed := min(*children, crowd.fed())
 	reportCost(processorTime(threads)-before, time.Since(began), fed)
 	_, resident := procs.Usage(pid)
-	fmt.Printf("%d kB for each child\n", (resident-alone)/1000/int64(max(fed, 1)))
+	fmt.Printf("%d kB for each child; the relay counts on %.0f Mbps\n", (resident-alone)/1000/int64(max(fed, 1)), relay.uploadMbps())
 	calling.Wait()
 	reportChromium()
-	stop()
+	relay.stop()
 	crowd.report()
 }
 

@@ -20,6 +20,7 @@ type Relay struct {
 	held    tallies // not passed on yet
 	repeat  bool    // the last Count has been sent only once
 	batches []wire.Batch
+	awaited *Link // a child far down a long list that had not been heard from at the last look, or nil
 }
 
 // Due reports whether a new second has begun at this time on the origin's clock, so that CountSelf must be called.
@@ -53,12 +54,7 @@ func (r *Relay) Receive(from *Link, m *wire.Count) { from.receive(r.second, m, &
 // Send returns the Count that is due to the parent, or nil. One is due as soon as all children have been heard from,
 // so that a second's count reaches the origin in a few round trips. A round passes on what came late, and repeats the last Count once.
 func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.Count {
-	completed := parent.complete != r.second
-	if completed {
-		for child := range children {
-			completed = completed && child.complete >= r.second
-		}
-	}
+	completed := parent.complete != r.second && r.heardAll(children, round)
 	if !completed && !round && !r.holdsMany(parent) {
 		return nil
 	}
@@ -74,6 +70,26 @@ func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.C
 	}
 	r.repeat = len(held) > 0
 	return &wire.Count{Complete: parent.complete, Tallies: parent.passed.list(r.second)}
+}
+
+// heardAll reports whether all children have completed the newest second. Between rounds, a server looks again only once the child that it waits for has.
+func (r *Relay) heardAll(children iter.Seq[*Link], round bool) bool {
+	if r.awaited != nil && r.awaited.complete < r.second && !round {
+		return false
+	}
+	r.awaited = nil
+	heard := 0
+	for child := range children {
+		if child.complete >= r.second {
+			heard++
+			continue
+		}
+		if heard > tuning.ManyChildren {
+			r.awaited = child
+		}
+		return false
+	}
+	return true
 }
 
 // holdsMany reports whether a late count is large enough to matter. It would be too old to use if it waited for a round at every level.
