@@ -24,6 +24,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
+	debug.SetGCPercent(400) // the children make a gigabyte of garbage a second
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	switch {

@@ -65,28 +65,38 @@ func (c *crowd) runStandIn(ctx context.Context, cfg tree.Config, sink playout.Si
 	}{v.endpoint, sink})
 	v.timer = time.AfterFunc(0, func() {
 		if ctx.Err() == nil {
-			v.turn(func(unit.Instant) { v.armed = 0 })
+			v.ring()
 		}
 	})
 }
 
 func (v *standIn) now() unit.Instant { return unit.Instant(time.Second + time.Since(v.began)) }
 
+// receive runs the node only at the end of a train, as a program does.
 func (v *standIn) receive(data []byte) {
-	v.turn(func(now unit.Instant) {
-		d := datagram.Datagram{Path: datagram.Path{Remote: v.relay}, Data: data}
-		v.endpoint.Receive(time.Now(), d, func(p *wire.Packet) { v.node.Receive(now, p) })
-	})
-}
-
-func (v *standIn) turn(event func(now unit.Instant)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.node == nil {
 		return
 	}
-	now := v.now()
-	event(now)
+	now, moreFollows := v.now(), false
+	v.endpoint.Receive(v.began.Add(now.Sub(0)), datagram.Datagram{Path: datagram.Path{Remote: v.relay}, Data: data}, func(p *wire.Packet) {
+		moreFollows = p.Msg == nil && p.Data.First+1 < p.Data.Total
+		v.node.Receive(now, p)
+	})
+	if !moreFollows {
+		v.advance(now)
+	}
+}
+
+func (v *standIn) ring() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.armed = 0
+	v.advance(v.now())
+}
+
+func (v *standIn) advance(now unit.Instant) {
 	if next := v.node.Advance(now); v.armed == 0 || next < v.armed {
 		v.armed = next
 		v.timer.Reset(min(next.Sub(now), time.Hour))

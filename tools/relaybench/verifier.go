@@ -4,16 +4,21 @@ package main
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"umbra/internal/stream/chunk"
 )
 
-// sharedVerifier checks each slice's signature once. A child's copy must then have the very same bytes.
+// sharedVerifier checks each signature once. A child's copy must then have the very same bytes.
 type sharedVerifier struct {
 	chunk.Verifier
-	watched bool // it is for the picture that the children watch
-	recent  [1024]atomic.Pointer[chunk.Slice]
+	watched    bool // it is for the picture that the children watch
+	recent     [1024]atomic.Pointer[chunk.Slice]
+	chunks     [64]atomic.Pointer[checkedChunk]
+	statements sync.Map // of the signed bytes, by checkedStatement
 }
 
 var lastSlices [64]atomic.Int64
@@ -36,4 +41,39 @@ func (v *sharedVerifier) Slice(raw []byte) (*chunk.Slice, error) {
 	}
 	place.Store(slice)
 	return slice, nil
+}
+
+type checkedChunk struct {
+	*chunk.Chunk
+	slices []*chunk.Slice
+}
+
+func (v *sharedVerifier) Chunk(parts []*chunk.Slice) (*chunk.Chunk, error) {
+	place := &v.chunks[parts[0].Seq%uint64(len(v.chunks))]
+	known := place.Load()
+	if known != nil && slices.EqualFunc(known.slices, parts, func(a, b *chunk.Slice) bool { return bytes.Equal(a.Raw, b.Raw) }) {
+		return new(*known.Chunk), nil
+	}
+	c, err := v.Verifier.Chunk(parts)
+	if err == nil {
+		place.Store(&checkedChunk{new(*c), slices.Clone(parts)})
+	}
+	return c, err
+}
+
+type checkedStatement struct {
+	domain chunk.Domain
+	sig    [ed25519.SignatureSize]byte
+}
+
+func (v *sharedVerifier) Statement(d chunk.Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
+	known, ok := v.statements.Load(checkedStatement{d, sig})
+	if ok && bytes.Equal(known.([]byte), body) {
+		return nil
+	}
+	err := v.Verifier.Statement(d, body, sig)
+	if err == nil {
+		v.statements.Store(checkedStatement{d, sig}, bytes.Clone(body))
+	}
+	return err
 }
