@@ -62,6 +62,7 @@ type Uplink struct {
 	atFault   bool
 	delivered unit.Rate
 	judgeAt   unit.Instant
+	crowdedAt unit.Instant // when it may next look for crowding
 
 	declared bool
 	wait     time.Duration // from a cut to the first step back

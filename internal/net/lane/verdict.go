@@ -38,6 +38,9 @@ const mayFillUplink = 0.25
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
 const judgePause = 10 * time.Microsecond
 
+// Up to fewPaths are looked at for crowding with every report that hints at it.
+const fewPaths = 128
+
 // delayLevels follows the delays that half of a lane's datagrams, and four fifths of them, stay under. All of
 // a train count with the delay of its first, because the others also wait for each other.
 type delayLevels struct {
@@ -85,7 +88,7 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		if now.Sub(u.probedAt) < cutShowsIn {
 			reporter.crowding = 0 // probes overflow a short queue too
 		}
-		if reporter.crowding <= 0 || u.declared || u.Yielding() && !u.unsure {
+		if reporter.crowding <= 0 || u.declared || u.Yielding() && !u.unsure || now < u.crowdedAt {
 			return false, false
 		}
 		return u.onCrowding(now, all, stream)
@@ -106,6 +109,13 @@ func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.R
 	hint := crowding(mostCrowding)
 	if u.Reduced() {
 		hint = usualCrowding // the cut has shown trouble in the uplink already
+	}
+	paths := 0
+	for range all {
+		paths++
+	}
+	if paths > fewPaths {
+		u.crowdedAt = now.Add(time.Duration(paths) * judgePause)
 	}
 	likely, sure := crowded(now, all, hint)
 	if !likely || !sure && u.unsure {

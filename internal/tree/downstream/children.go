@@ -140,8 +140,10 @@ func (cs *Children) mayDisplace(now unit.Instant) bool {
 func (cs *Children) movesAtOnce() int { return max(1, cs.node.Slots()/tuning.SlotsPerMove) }
 
 // weakest returns the staying child with the least claim to its place among those that match, or nil.
-func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
-	for _, ch := range cs.list {
+func (cs *Children) weakest(match func(*child) bool) *child { return group(cs.list).weakest(match) }
+
+func (g group) weakest(match func(*child) bool) (weakest *child) {
+	for _, ch := range g {
 		if ch.staying() && match(ch) && (weakest == nil || promotion.Compare(&ch.rank, &weakest.rank) < 0) {
 			weakest = ch
 		}

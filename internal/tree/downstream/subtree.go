@@ -197,7 +197,7 @@ func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 	if self.Free > 0 {
 		return &wire.Place{Offer: self}
 	}
-	ch := easiest(cs.weakest)
+	ch := easiest(cs.newest().weakest)
 	if ch == nil || !self.Reachable() || cs.Len()-cs.Staying() >= cs.movesAtOnce() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
 		return nil
 	}
@@ -292,5 +292,6 @@ func (st *Subtree) entries(now unit.Instant, self *wire.Offer) []wire.Entry {
 
 // FeedsTooNarrow reports whether a peer is a child whose own line cannot carry the stream.
 func (st *Subtree) FeedsTooNarrow(now unit.Instant, id identity.ID) bool {
-	return st.children.count(func(ch *child) bool { return ch.id() == id && st.children.beyondHelp(now, ch) }) > 0
+	ch := st.children.named(id)
+	return ch != nil && st.children.beyondHelp(now, ch)
 }
