@@ -46,6 +46,7 @@ func TestASenderExplainsAWrongKeyLinkOrCodec(t *testing.T) {
 		"no telescope with this key": umbra(t, "send", origin.Link, "--key", keyIn(other.RTMPURL), "--rtmp", anyPort),
 		"not this link's origin":     umbra(t, "send", mixed.String(), "--key", keyIn(origin.RTMPURL), "--rtmp", anyPort),
 		"with --key":                 umbra(t, "send", origin.Link),
+		"without a picture":          umbra(t, "send", origin.Link, "--key", origin.RTMPURL, "--stdin"),
 		"umbra carries H.264":        piped,
 	} {
 		p := start(t, cmd)

@@ -124,7 +124,7 @@ func encoderAddress(value string) string {
 }
 
 var stateWords = map[sender.State]string{
-	sender.Offline:   "Offline: no origin that is on duty answers",
+	sender.Offline:   "Offline: the origin does not answer",
 	sender.NoEncoder: "No picture from the encoder",
 	sender.OffAir:    "Off air: the broadcast has been ended",
 	sender.Behind:    "Behind: the line does not keep up",

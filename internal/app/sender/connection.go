@@ -65,6 +65,7 @@ func (s *sender) newConnection(first *strand, port *socket.Socket, addr netip.Ad
 
 // start begins to send. It opens as many strands as the line has needed before.
 func (c *connection) start(strands int) {
+	c.spool.SetAhead(c.welcome.Backup, c.ahead())
 	c.use(c.strand)
 	for _, task := range []func() error{c.ping, c.readPongs, c.sendLive, c.settle, func() error { return c.widen(strands) }} {
 		c.spawn(task)

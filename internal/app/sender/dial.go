@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/app/sender/uplink"
@@ -21,44 +22,66 @@ const (
 	portLife = 4 * time.Second
 )
 
-// dial tries an address from a new port, until it is let in, is refused, is not needed any more or has used up portLife. Only a refusal is an error.
-func (s *sender) dial(ctx context.Context, to netip.AddrPort, needless func() bool) (*connection, error) {
-	port, err := openPort(to)
-	if err != nil {
-		return nil, err
+// dialler is the tries at one address, of which the first result counts.
+type dialler struct {
+	*sender
+	to      netip.AddrPort
+	ctx     context.Context
+	finish  context.CancelCauseFunc // its cause is the refusal, if there is one
+	winner  atomic.Pointer[connection]
+	running sync.WaitGroup
+}
+
+// dial tries an address until it is let in, is refused, or is not needed any more. Only a refusal, or the lack of a port, is an error.
+func (s *sender) dial(ctx context.Context, to netip.AddrPort, needless func() bool) (_ *connection, err error) {
+	d := &dialler{sender: s, to: to}
+	d.ctx, d.finish = context.WithCancelCause(ctx)
+	for err == nil && d.ctx.Err() == nil && !needless() {
+		err = d.tryNewPort(needless)
 	}
-	// The first result is the cause with which dialling ends.
-	dialling, finish := context.WithCancelCause(ctx)
-	defer finish(nil)
-	won := make(chan *strand, 1)
-	var tries sync.WaitGroup
-	for began := time.Now(); dialling.Err() == nil && !needless() && time.Since(began) < portLife; wait.For(dialling, s.dialPause()) {
-		tries.Go(func() {
-			first, err := s.openStrand(dialling, port, to, 0)
-			if isRefusal(err) {
-				finish(err)
-			}
-			if err != nil {
-				return
-			}
-			select {
-			case won <- first:
-				finish(nil)
-			default:
-				first.hangUp()
-			}
-		})
+	d.finish(nil)
+	d.running.Wait()
+	if winner := d.winner.Load(); winner != nil {
+		return winner, nil
 	}
-	finish(nil)
-	tries.Wait()
-	if len(won) > 0 {
-		return s.newConnection(<-won, port, to), nil
-	}
-	port.Close()
-	if why := context.Cause(dialling); isRefusal(why) {
+	if why := context.Cause(d.ctx); isRefusal(why) {
 		return nil, why
 	}
-	return nil, nil
+	return nil, err
+}
+
+// tryNewPort starts tries from one port for portLife. They may outlast that, as they do behind a full modem.
+func (d *dialler) tryNewPort(needless func() bool) error {
+	port, err := openPort(d.to)
+	if err != nil {
+		return err
+	}
+	var tries sync.WaitGroup
+	for began := time.Now(); d.ctx.Err() == nil && !needless() && time.Since(began) < portLife; wait.For(d.ctx, d.dialPause()) {
+		tries.Go(func() { d.try(port) })
+	}
+	d.running.Go(func() {
+		tries.Wait()
+		if winner := d.winner.Load(); winner == nil || winner.port != port {
+			port.Close()
+		}
+	})
+	return nil
+}
+
+func (d *dialler) try(port *socket.Socket) {
+	first, err := d.openStrand(d.ctx, port, d.to, 0)
+	if isRefusal(err) {
+		d.finish(err)
+	}
+	if err != nil {
+		return
+	}
+	won := d.winner.CompareAndSwap(nil, d.newConnection(first, port, d.to))
+	if !won {
+		first.hangUp()
+	}
+	d.finish(nil)
 }
 
 func isRefusal(err error) bool {

@@ -72,5 +72,8 @@ func (s *sender) readStdin(ctx context.Context, in *ingest.Ingest) error {
 	if errors.Is(err, ingest.ErrReplaced) {
 		return nil
 	}
+	if err == nil && in.Status().Chunks == 0 {
+		return errors.New("standard input has ended without a picture: check the encoder's command")
+	}
 	return err
 }

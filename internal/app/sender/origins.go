@@ -80,7 +80,7 @@ func (s *sender) reachOrigins(ctx context.Context) {
 // forgetAllBut stops dialling the addresses that the link's names no longer have. The caller holds mu.
 func (o *origins) forgetAllBut(found []netip.AddrPort) {
 	o.addresses = slices.DeleteFunc(o.addresses, func(a *address) bool {
-		stale := a.conn == nil && !slices.Contains(found, a.addr)
+		stale := !a.conn.answers() && !slices.Contains(found, a.addr)
 		if stale {
 			a.stop()
 		}
@@ -104,7 +104,6 @@ func (s *sender) stayConnected(ctx context.Context, a *address) {
 			s.origins.noteRefusal(a, err)
 			wait.For(ctx, refusedWait)
 		}
-		s.origins.dropEnded(a)
 	}
 	if last := s.origins.swap(a, nil); last != nil {
 		last.leave()
@@ -141,15 +140,6 @@ func (o *origins) swap(a *address, c *connection) (old *connection) {
 	defer o.mu.Unlock()
 	old, a.conn = a.conn, c
 	return old
-}
-
-func (o *origins) dropEnded(a *address) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if a.conn != nil && a.conn.ctx.Err() != nil {
-		go a.conn.close()
-		a.conn = nil
-	}
 }
 
 func (o *origins) noteRefusal(a *address, why error) {

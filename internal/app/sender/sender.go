@@ -29,6 +29,7 @@ import (
 	"umbra/internal/base/clock"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
+	"umbra/internal/base/machine"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
@@ -83,12 +84,21 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer dir.Close()
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
-	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, MemoryBytes: memoryBytes})
+	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes})
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
 	err = s.run(ctx)
 	return errors.Join(err, s.verdict(s.spool.Close()))
+}
+
+func (s *sender) boot() spool.Boot {
+	id, err := machine.Boot()
+	sinceBoot, _ := clock.Uptime()
+	if err != nil || sinceBoot == 0 {
+		return spool.Boot{}
+	}
+	return spool.Boot{ID: id, At: s.now().Add(-sinceBoot)}
 }
 
 // steadyClock counts the computer's sleep, and ignores that its time is set.

@@ -86,7 +86,7 @@ func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 	for i, fate := range fates {
 		switch {
 		case fate == sent.Archived || fate == sent.Unwanted && !split:
-			c.spool.Settle(seconds[i].ID)
+			c.spool.Settle(seconds[i].ID, fate)
 		case fate == sent.Wanted:
 			wanted = append(wanted, seconds[i].ID)
 		}

@@ -105,10 +105,8 @@ func (s *sender) warn(held spool.Status) {
 	s.health.RaiseIf(held.Lost.Seconds > 0, health.Warning{
 		Code: "send-lost", Severity: health.Critical, Text: fmt.Sprintf("This computer has lost %v.", held.Lost),
 	})
-	s.health.RaiseIf(len(held.Foreign) > 0, health.Warning{
-		Code: "send-other-recording", Severity: health.Degraded,
-		Text:   "Video for another broadcast or telescope waits in " + s.foreignFolders(held) + ".",
-		Advice: "Send it with its own link and key, or delete it.",
+	s.health.RaiseIf(len(held.Aside) > 0, health.Warning{
+		Code: "send-set-aside", Severity: health.Degraded, Text: "An earlier recording stays here, because " + s.whyAside(held) + ".",
 	})
 }
 
@@ -122,12 +120,12 @@ func diskFault(err error) string {
 	return fmt.Sprintf("fails (%v)", err)
 }
 
-func (s *sender) foreignFolders(held spool.Status) string {
-	var paths []string
-	for _, name := range held.Foreign {
-		paths = append(paths, filepath.Join(s.cfg.Data, name))
+func (s *sender) whyAside(held spool.Status) string {
+	var all []string
+	for _, aside := range held.Aside {
+		all = append(all, fmt.Sprintf("the video in %s %s", filepath.Join(s.cfg.Data, aside.Folder), aside.Why))
 	}
-	return strings.Join(paths, ", ")
+	return strings.Join(all, "; ")
 }
 
 // verdict returns what is owed or lost at the exit, or nil.
@@ -142,8 +140,8 @@ func (s *sender) verdict(held spool.Status) error {
 	if held.Seconds > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", held.Seconds, s.cfg.Data))
 	}
-	if len(held.Foreign) > 0 {
-		all = append(all, fmt.Errorf("video for another broadcast or telescope waits in %s: send it with its own link and key, or delete it", s.foreignFolders(held)))
+	if len(held.Aside) > 0 {
+		all = append(all, errors.New(s.whyAside(held)))
 	}
 	return errors.Join(all...)
 }

@@ -55,6 +55,7 @@ type note struct {
 	Ahead [2]*time.Duration `cbor:"2,keyasint"`
 	// Missing is the seconds that are owed and not on the disk, and that no exit has reported.
 	Missing Loss `cbor:"3,keyasint"`
+	Boot    Boot `cbor:"4,keyasint"`
 }
 
 func checksum(length, value []byte) uint32 {

@@ -101,12 +101,18 @@ func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
 	return c.Second, file.chunk
 }
 
-// Settle deletes a second that is archived, or is not wanted.
-func (s *Spool) Settle(id sent.ID) {
+// Settle deletes a second that is sent.Archived or sent.Unwanted. An origin finds the latter from the date, so a second whose date is a guess is only set aside.
+func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.find(id); c != nil && c.described {
-		s.settled++
-		s.remove(c)
+	c := s.find(id)
+	if c == nil || !c.described {
+		return
 	}
+	s.settled++
+	if fate == sent.Archived || s.isDated(c.tape) {
+		s.remove(c)
+		return
+	}
+	c.tape.aside, s.owed, s.bytes = Undated, without(s.owed, c), s.bytes-c.size
 }

@@ -26,7 +26,8 @@ import (
 type Config struct {
 	FS disk.FS
 	// Now is the tape's clock. It starts from the wall clock, and is never set.
-	Now func() unit.Instant
+	Now  func() unit.Instant
+	Boot Boot
 	// MemoryBytes bounds the seconds that wait in memory for the disk.
 	MemoryBytes int64
 }
@@ -55,9 +56,9 @@ type Spool struct {
 type tape struct {
 	id   uint64
 	note note
-	// foreign says that it is another broadcast's or another telescope's. Its seconds are not in Spool.owed.
-	foreign bool
-	last    uint32 // the highest number on it
+	// aside says why some of its seconds stay on the disk, and are not in Spool.owed. It is empty if none does.
+	aside Reason
+	last  uint32 // the highest number on it
 }
 
 type second struct {
@@ -77,7 +78,7 @@ type second struct {
 
 // Open takes up what earlier starts have left, and begins a new tape. It reads no second, so a long backlog does not delay the start.
 func Open(cfg Config) (*Spool, error) {
-	s := &Spool{cfg: cfg, own: &tape{id: 1 + rand.Uint64N(math.MaxUint64)}, grown: make(chan struct{})}
+	s := &Spool{cfg: cfg, own: &tape{id: 1 + rand.Uint64N(math.MaxUint64), note: note{Boot: cfg.Boot}}, grown: make(chan struct{})}
 	folders, err := cfg.FS.ReadDir(Folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -155,8 +156,7 @@ type Status struct {
 	GrewAt time.Time
 	// Trouble is the disk's last error, if it has saved no second since.
 	Trouble error
-	// Foreign names the folders of tapes that were recorded for another broadcast or telescope.
-	Foreign []string
+	Aside   []Aside
 }
 
 // Status never waits for the disk.
@@ -165,8 +165,8 @@ func (s *Spool) Status() Status {
 	defer s.mu.Unlock()
 	status := Status{Seconds: len(s.owed), Bytes: s.bytes, Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, GrewAt: s.grewAt, Trouble: s.trouble}
 	for _, t := range s.tapes {
-		if t.foreign {
-			status.Foreign = append(status.Foreign, tapeFolder(t.id))
+		if t.aside != "" {
+			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), t.aside})
 		}
 	}
 	return status

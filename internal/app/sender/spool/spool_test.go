@@ -22,9 +22,11 @@ import (
 const fragments, pictureBytes = 3, 1000
 
 // open returns a spool whose memory holds three seconds.
-func open(t *testing.T, fsys disk.FS) *Spool {
+func open(t *testing.T, fsys disk.FS) *Spool { return openIn(t, fsys, Boot{}) }
+
+func openIn(t *testing.T, fsys disk.FS, boot Boot) *Spool {
 	t.Helper()
-	s, err := Open(Config{FS: fsys, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
+	s, err := Open(Config{FS: fsys, Boot: boot, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,7 +81,7 @@ func expect(t *testing.T, s *Spool, want string) {
 
 func settleAll(s *Spool) {
 	for _, second := range s.Owed(0, 100) {
-		s.Settle(second.ID)
+		s.Settle(second.ID, sent.Archived)
 	}
 }
 
@@ -88,7 +90,7 @@ func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
 		fsys := fakedisk.New()
 		s := open(t, fsys.Mount())
 		record(s, 3)
-		s.Settle(sent.ID{Tape: s.Tape(), Number: 2})
+		s.Settle(sent.ID{Tape: s.Tape(), Number: 2}, sent.Unwanted)
 		begin(s, 3)
 		expect(t, s, "[1:3 3:3] lost 0")
 		synctest.Wait()
@@ -220,7 +222,7 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		s = open(t, fsys)
 		s.Claim(Owner{"eclipse", "west"})
 		expect(t, s, "[] lost 0")
-		if got := s.Close().Foreign; !slices.Equal(got, []string{tapeFolder(old)}) {
+		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Foreign}}) {
 			t.Errorf("it sets aside %q", got)
 		}
 
@@ -231,5 +233,31 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		if first, backup := s.Ahead(old, false, time.Minute), s.Ahead(old, true, 3*time.Minute); first != time.Hour || backup != time.Hour+2*time.Minute {
 			t.Errorf("the origins are %v and %v ahead of the old tape", first, backup)
 		}
+	})
+}
+
+func TestOnlyASecondWithASureDateIsDeletedAsUnwanted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		recordOffline := func(boot string) sent.ID {
+			s := openIn(t, fsys, Boot{ID: boot})
+			record(s, 1)
+			s.Close()
+			return sent.ID{Tape: s.Tape(), Number: 1}
+		}
+		earlierBoot, sameBoot := recordOffline("a"), recordOffline("b")
+
+		s := openIn(t, fsys, Boot{"b", unit.Instant(time.Hour)}) // the time has been set
+		s.SetAhead(false, time.Second)
+		if got := s.Ahead(sameBoot.Tape, false, time.Second); got != time.Hour+time.Second {
+			t.Errorf("the origin is %v ahead of this boot's other tape", got)
+		}
+		for _, second := range s.Owed(0, 2) {
+			s.Settle(second.ID, sent.Unwanted)
+		}
+		if got := s.Close(); got.Seconds != 0 || !slices.Equal(got.Aside, []Aside{{tapeFolder(earlierBoot.Tape), Undated}}) {
+			t.Errorf("in the end it has %+v", got)
+		}
+		expect(t, open(t, fsys), "[1:3] lost 0")
 	})
 }
