@@ -119,7 +119,9 @@ func (c *crowd) start(ctx context.Context) *child {
 	c.started++
 	ctx, ch.stop = context.WithCancel(ctx)
 	if modes[*by] != 0 {
-		go c.runStandIn(ctx, c.config, ch)
+		cfg := c.config
+		cfg.Entries = []netip.AddrPort{nodeAddress(cfg.Entries[0], c.started)}
+		go c.runStandIn(ctx, cfg, ch)
 		return ch
 	}
 	from := c.hosts.next()
