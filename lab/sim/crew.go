@@ -51,15 +51,26 @@ func (e *engine) playWindow(now time.Duration) {
 }
 
 // work plays the worker's own shards, which are in its cache, and then any that are left.
+// The first shards have the origin and the servers, which take longest, so each worker begins with one of those.
 func (e *engine) work(w *worker, round int64) {
-	for i := range e.shards {
-		sh := e.shards[(w.home+i)%len(e.shards)]
-		if sh.claimed.Load() == round-1 && sh.claimed.CompareAndSwap(round-1, round) {
-			e.playShard(sh, w)
-			if e.unplayed.Add(-1) == 0 {
-				e.announce()
-			}
-		}
+	for i := w.home; i < len(e.shards); i += len(e.workers) {
+		e.claimShard(e.shards[i], w, round)
+	}
+	for _, sh := range e.shards {
+		e.claimShard(sh, w, round)
+	}
+}
+
+// claimShard plays a shard, unless another worker has taken it in this round.
+func (e *engine) claimShard(sh *shard, w *worker, round int64) {
+	claimed := sh.claimed.Load() == round-1 && sh.claimed.CompareAndSwap(round-1, round)
+	if !claimed {
+		return
+	}
+	e.playShard(sh, w)
+	left := e.unplayed.Add(-1)
+	if left == 0 {
+		e.announce()
 	}
 }
 

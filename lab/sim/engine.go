@@ -77,7 +77,7 @@ func (e *engine) init(sc *scenario.Scenario, workers int) {
 	}
 	for i := range workers {
 		e.workers = append(e.workers, &worker{
-			home: i * len(e.shards) / workers, mostSpare: (1 + sc.Viewers()) * sparePerHost / workers,
+			home: i, mostSpare: (1 + sc.Viewers()) * sparePerHost / workers,
 			outboxes: [2][][]letter{make([][]letter, len(e.shards)), make([][]letter, len(e.shards))},
 			traffic:  make([]check.Traffic, e.end/time.Second+1),
 		})
