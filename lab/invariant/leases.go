@@ -123,9 +123,12 @@ func (ls *leases) add(lane wire.ConnID, l *lease) {
 }
 
 // follow forgets the children that have gone without a word, and takes the others' sizes.
-func (ls leases) follow(s *tree.Status) {
-	children := s.Children
-	sizes := make(map[identity.ID]int, len(children))
+func (w *Watch) follow(s *tree.Status) {
+	if w.sizes == nil {
+		w.sizes = map[identity.ID]int{}
+	}
+	children, sizes, ls := s.Children, w.sizes, w.leases
+	clear(sizes)
 	for i := range children {
 		sizes[children[i].Peer] = children[i].Size
 	}

@@ -54,6 +54,7 @@ type Watch struct {
 	reporter *lease       // the child whose report it is acting on
 	acts     []act        // of this step
 	leases   leases
+	sizes    map[identity.ID]int // of the children at the last look; it is kept for its memory
 	issued   permits
 
 	stamped, stampedBefore *wire.Bulletin // in the last two answers to its own requests for the time
@@ -174,7 +175,7 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 			w.judgeClose(now, s, a.lane)
 		}
 	}
-	w.leases.follow(s)
+	w.follow(s)
 	w.rate, w.slots = s.Rate, s.SafeSlots
 	if s.Origin.Run != 0 {
 		w.room = s.SafeSlots - len(s.Children) - heldSlots
