@@ -51,3 +51,4 @@ A `.deb` is two tar files in an `ar` archive. The release tool already wrote tar
 - A check-in opens the server's router to the origin that stands by. That origin is also a viewer, and its test call would then have shown a closed port as open.
   The relay now tells its node of these datagrams.
 - Free slots of the small picture are counted only at relays that are in its tree. An idle server is not, so the estimate of who would be dark also counts whole slots.
+- The list and the report's recorder each had a timer. A server that was forgotten within a second of going never reached the report, which failed 3 of 9 runs of the browser's test. One look now serves both.

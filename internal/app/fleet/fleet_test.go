@@ -159,6 +159,8 @@ func TestAServerThatStopsRestartsOrIsRebuiltHasOneLine(t *testing.T) {
 		earlier := s.sent
 		s.leave()
 		w.kill(s)
+		w.door.admit(<-w.door.own.waiting)
+		w.list.ForgetGone() // the report has yet to hear that it went
 		w.door.Receive(from(s.addr, earlier))
 		w.door.Receive(from(s.addr, late))
 		w.run(1)

@@ -65,6 +65,7 @@ type entry struct {
 	Server
 	number     uint64 // of its newest check-in; zero if it comes from the disk
 	earlierRun string
+	missed     bool // the last look found it gone
 	// These are numbers of looks.
 	heardAt, heardAtAddr, restartedAt, testAt int
 }
@@ -125,8 +126,8 @@ func (l *List) take(c checkIn, from sender) {
 	}
 }
 
-// Look must be called once a second.
-func (l *List) Look() {
+// Look must be called once a second. It returns the servers in no order.
+func (l *List) Look() (servers []Server) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.looks++
@@ -140,14 +141,16 @@ func (l *List) Look() {
 		if !e.Own && silence > volunteersStay {
 			delete(l.entries, key)
 		}
+		servers, e.missed = append(servers, e.Server), e.State.Gone()
 	}
+	return servers
 }
 
-// ForgetGone takes the servers that have gone off the list. One that comes back is listed again.
+// ForgetGone takes the servers that have gone off the list, once a look has told of that. One that comes back is listed again.
 func (l *List) ForgetGone() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.entries, func(_ string, e *entry) bool { return e.State.Gone() })
+	maps.DeleteFunc(l.entries, func(_ string, e *entry) bool { return e.State.Gone() && e.missed })
 }
 
 // Servers returns the operator's first, and among each kind those that have gone first. The rest are in the order of their names.

@@ -18,6 +18,7 @@ import (
 // servers is the origin's list of relays.
 type servers struct {
 	list  *fleet.List
+	watch fleet.Watch
 	room  atomic.Pointer[fleet.Room]       // as of the last look
 	named atomic.Pointer[[]netip.AddrPort] // the link's entry peers
 }
@@ -26,10 +27,10 @@ func (s *servers) status() *fleet.Status { return new(s.list.Status(s.room.Load(
 
 func (o *origin) serverPass() fleet.Pass { return fleet.PassOf(o.Key.Seed, o.secrets.current().Token) }
 
-// listServers takes the servers' check-ins, and adds the list's warnings and controls.
+// listServers takes the servers' check-ins, and adds the list's controls.
 func (o *origin) listServers() {
 	s := &o.servers
-	s.list = fleet.NewList()
+	s.list, s.watch = fleet.NewList(), fleet.Watch{Health: o.Health}
 	s.named.Store(new([]netip.AddrPort))
 	door := fleet.NewDoor(fleet.DoorConfig{
 		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, Send: o.Socket.Write,
@@ -40,14 +41,6 @@ func (o *origin) listServers() {
 	o.Go(s.list.TestPorts)
 	o.Go(o.followEntries)
 	o.Go(onDisk(func(ctx context.Context) { s.list.Keep(ctx, o.Dir) }))
-	watch := fleet.Watch{Health: o.Health}
-	o.EachSecond(func(_ context.Context, p peer.Status) {
-		s.list.Look()
-		small := o.Peer.SmallStatus()
-		small.Rate = o.small.Rate() // that root keeps its last rate when the picture is no longer offered
-		s.room.Store(fleet.RoomOf(p.Status, small))
-		watch.Look(*s.status())
-	})
 	o.Web.Guarded("GET /control/server-pass", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, map[string]string{"pass": o.serverPass().String()})
 	}))
@@ -55,6 +48,16 @@ func (o *origin) listServers() {
 		s.list.ForgetGone()
 		return nil
 	})
+}
+
+// lookAtServers brings the list and its warnings up to date, and returns it. It must be called once a second.
+func (o *origin) lookAtServers(p peer.Status) []fleet.Server {
+	s, small := &o.servers, o.Peer.SmallStatus()
+	small.Rate = o.small.Rate() // that root keeps its last rate when the picture is no longer offered
+	s.room.Store(fleet.RoomOf(p.Status, small))
+	listed := s.list.Look()
+	s.watch.Look(*s.status())
+	return listed
 }
 
 // followEntries looks the link's entry peers up now and then, since the operator may point a name at another server.

@@ -61,7 +61,7 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 			recorder.Break()
 		}
 		second = look.Second
-		recorder.Servers(second, o.servers.list.Servers(), acting)
+		recorder.Servers(second, o.lookAtServers(p), acting)
 	}
 	recorder.Close(second)
 }
