@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -171,5 +172,31 @@ func TestTheBrowsersReplayCountsAnExposureAndNoPauseOfTheEncoder(t *testing.T) {
 	eventually(t, "the show", func() bool { return eval[bool](p, "!!window.show") })
 	if got := eval[string](p, "show.chunks.map((c) => c.positionS).join()"); got != "0,12,13" {
 		t.Errorf("the chunks lie at %s s", got)
+	}
+}
+
+func TestBothReplaysPlayOnePictureASecond(t *testing.T) {
+	t.Parallel()
+	const pictures = 10
+	for name, option := range map[string]string{"with B-frames": "bframes=2:b-adapt=0", "without": "bframes=0"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t)
+			startKeepers(t, origin, 3)
+			clip := filepath.Join(t.TempDir(), "slow.flv")
+			must(t, ffmpeg(t, fmt.Sprintf("-f lavfi -i testsrc=r=1:d=%d -pix_fmt yuv420p -c:v libx264 -x264-params %s %s", pictures, option, clip)).Run())
+			start(t, ffmpeg(t, "-re -i "+clip+" -c copy -f flv "+origin.RTMPURL))
+			waitArchived(t, origin, pictures)
+			archive := openPage(t, origin.HTTP+"/browse")
+			archive.click("#play")
+			// The only keyframe is the first picture, so a browser that has dropped any has nothing after it.
+			showsAll := func(which string, p *page) {
+				eventually(t, which+" to decode all but the last pictures", func() bool {
+					return eval[int](p, `document.getElementById("picture").getVideoPlaybackQuality().totalVideoFrames`) >= pictures-2
+				})
+			}
+			showsAll("the Archive page", archive)
+			showsAll("the site", openPage(t, serveSite(t, origin.Link).HTTP+"/?replay"))
+		})
 	}
 }

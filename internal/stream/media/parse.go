@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // ErrNotMedia is Parse's answer for opaque chunks, such as those of POST /source may be.
@@ -57,7 +59,22 @@ func Parse(data []byte) (Content, error) {
 		}
 		c.Settings = &settings
 	}
+	if c.Break && c.Settings != nil && len(c.Video) == 1 {
+		c.Video[0].Length = openingLength(c.Video[0], c.Settings)
+	}
 	return c, nil
+}
+
+// openingLength corrects the length of a slow camera's first picture, which the origin has had to guess. After one that is too short, a browser
+// drops the pictures up to the next keyframe. Most encoders state their rate, and B-frames delay a picture by one or two others.
+func openingLength(first Frame, s *Settings) Ticks {
+	length := max(first.Length, first.Delay/2)
+	var sps h264.SPS
+	err := sps.Unmarshal(s.SPS)
+	if err == nil && sps.FPS() >= 1 {
+		length = max(length, Ticks(float64(Second)/sps.FPS()))
+	}
+	return length
 }
 
 func parseInit(data []byte) (s Settings, err error) {

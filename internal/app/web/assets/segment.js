@@ -28,7 +28,7 @@ export function picturesOf(view) {
       let [dts, start] = [Number(view.getBigUint64(tfdt + 4)), moof[0] - HEADER + view.getUint32(trun + 8)];
       for (let left = view.getUint32(trun + 4), at = trun + 12; left > 0; left--, at += 4 * (2 + hasFlags + hasDelay)) {
         const [length, size, shown] = [view.getUint32(at), view.getUint32(at + 4), dts + (hasDelay && view.getInt32(at + 8 + 4 * hasFlags))];
-        pictures.push({ start, size, keyframe: !(hasFlags && view.getUint32(at + 8)), timeS: shown / TICKS, endS: (shown + length) / TICKS });
+        pictures.push({ start, size, keyframe: !(hasFlags && view.getUint32(at + 8)), timeS: shown / TICKS, endS: (shown + length) / TICKS, delayS: (shown - dts) / TICKS });
         [dts, start] = [dts + length, start + size];
       }
     }
@@ -42,6 +42,7 @@ export class Timeline {
   #places = [];
   /** Whether the video has been given a keyframe. */
   begun = false;
+  #keyframeDelayS = 0;
 
   /**
    * Takes a segment as it goes to the video.
@@ -54,6 +55,9 @@ export class Timeline {
     if (!pictures.length) return;
     const keyframe = pictures.find((picture) => picture.keyframe);
     this.begun ||= !!keyframe;
+    this.#keyframeDelayS = keyframe?.delayS ?? this.#keyframeDelayS;
+    // A slow camera's chunks are dated in the order of decoding, which B-frames make another than that of showing.
+    if (pictures.length === 1) timeMs += (pictures[0].delayS - this.#keyframeDelayS) * 1000;
     this.#places.push({ startS: pictures[0].timeS + offsetS, keyframe: false, timeMs });
     if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000 });
     this.#places.sort((a, b) => a.startS - b.startS);
