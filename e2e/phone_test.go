@@ -88,3 +88,23 @@ func TestAPageInTheQueuePlaysFromAGatewayThatRedirects(t *testing.T) {
 	origin.control("announce", `{"text":"Glasses on"}`, http.StatusNoContent)
 	p.waitText("announcement", "Glasses on")
 }
+
+func TestAPageThatSavesDataAndGetsNoSmallPictureCatchesUp(t *testing.T) {
+	t.Parallel()
+	p := openPage(t, serve(t, http.FileServer(http.Dir("../internal/app/web/assets")))+"/tab/")
+	got := eval[string](p, `import("/screen.js").then(({Screen}) => {
+		let nowMs = 0;
+		performance.now = () => nowMs;
+		const video = Object.assign(new EventTarget(), {currentTime: 0, playbackRate: 1, buffered: {length: 1, end: () => 2 + nowMs / 1000}});
+		const screen = new Screen(video);
+		return [0, 20000].map((atMs) => {
+			nowMs = atMs;
+			screen.follow({showing: {picture: "full", saves_data: true, small_offered: true}});
+			screen.steer(2);
+			return video.currentTime + " s at speed " + video.playbackRate;
+		}).join(", then ");
+	})`)
+	if want := "0 s at speed 0.75, then 20 s at speed 1"; got != want {
+		t.Errorf("a video that has stalled is at %s, and should be at %s", got, want)
+	}
+}

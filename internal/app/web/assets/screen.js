@@ -8,6 +8,8 @@ export const NO_H264 = "This browser cannot play H.264, the format of the video.
 
 /** The small picture comes less evenly, because the origin encodes it, or because its line is slow. So this much more is kept in hand. */
 const MORE_OF_SMALL_S = 0.7;
+/** A change to the small picture takes a few seconds. If the full one still plays after this long, there is no small one to be had. */
+const LONGEST_BRACE_MS = 8000;
 
 export class Screen {
   /** The position of the frame last drawn, in seconds. The playhead follows the sound, and runs on past a frozen picture. */
@@ -17,6 +19,7 @@ export class Screen {
   #shownTimeMs = NaN;
   /** Whether the full picture plays, and the user has asked for the small one. */
   #leavingFull = false;
+  #bracedUntilMs = 0;
   #small = false;
   /** A browser's own HLS player keeps its own distance, and may fail if it is steered. */
   #steered = false;
@@ -63,13 +66,15 @@ export class Screen {
     const { showing } = status, wasLeaving = this.#leavingFull;
     this.#leavingFull = !!showing?.saves_data && showing.small_offered && showing.picture === "full";
     this.#small = showing?.picture === "small";
-    if (this.#leavingFull && !wasLeaving && this.#steered) braceForSmall(this.video, Infinity);
+    if (!this.#leavingFull || wasLeaving) return;
+    this.#bracedUntilMs = performance.now() + LONGEST_BRACE_MS;
+    if (this.#steered) braceForSmall(this.video, Infinity);
   }
 
   /** Steers a live video. Call it just after a chunk has come. @param {number} aimS the seconds to have in hand now */
   steer(aimS) {
     this.#steered = true;
-    if (this.#leavingFull) braceForSmall(this.video, aimS);
+    if (this.#leavingFull && performance.now() < this.#bracedUntilMs) braceForSmall(this.video, aimS);
     else keepDistance(this.video, this.#small ? aimS + MORE_OF_SMALL_S : aimS);
   }
 
