@@ -61,6 +61,10 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 		Self: self, Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
 		Origins: addresses(start.Get("origins")),
 	}}
+	cfg.Device = wire.Devices{Browsers: 1}
+	if cfg.Leaf {
+		cfg.Device = wire.Devices{Phones: 1}
+	}
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
 	cfg.Waited = min(max(time.Duration(start.Get("loadedMs").Int())*time.Millisecond-usualLoad, 0), mostCounted)
 	rand.Read(cfg.Seed[:])
