@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -84,6 +85,24 @@ func TestTheArchivePagePlaysTheRestIfItsVideoEndsEarly(t *testing.T) {
 	if !eval[bool](p, "cutShort") || p.text("left-out") != "" {
 		t.Errorf("the video was not cut short, or the page says %q", p.text("left-out"))
 	}
+}
+
+func TestAFreshVisitorsReplayHasTheTitleAndTheMarkersThatStand(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--title", "Partial")
+	startKeepers(t, origin, 3)
+	publishClock(t, origin.RTMPURL, "-t", "4")
+	for _, name := range []string{"C1", "A mistake", "Baily's beads 1/2."} {
+		origin.control("mark", fmt.Sprintf(`{"name":%q}`, name), http.StatusNoContent)
+	}
+	origin.control("unmark", `{"name":"A mistake"}`, http.StatusNoContent)
+	origin.control("programme", `{"title":"Luxor / <Aswan> 100%"}`, http.StatusNoContent)
+	waitArchived(t, origin, 3)
+	p := openPage(t, serveSite(t, origin.Link).HTTP+"/?replay")
+	p.waitText("title", "Luxor / <Aswan> 100%")
+	eventually(t, "the markers", func() bool {
+		return eval[string](p, `[...document.querySelectorAll("#chapters a")].map((a) => a.text).sort().join()`) == "Baily's beads 1/2.,C1"
+	})
 }
 
 func TestAMarkerInTheReplayCanBeChosenAgainAndAgain(t *testing.T) {

@@ -59,7 +59,7 @@ type tabReplay struct {
 	tabsMu sync.Mutex
 	tabs   []netip.Addr
 
-	list recent[[]byte]
+	list, headings recent[[]byte]
 }
 
 // ownShow is the chunks in a keeper's own catalogue, in order, with what that catalogue is complete for.
@@ -91,8 +91,11 @@ func (p *Peer) ServeTab(channel io.ReadWriteCloser, from netip.AddrPort, pace Pa
 		return
 	}
 	serveTab(channel, pace, keepers, func(ctx context.Context, request string) ([]byte, error) {
-		if request == "list" {
+		switch request {
+		case "list":
 			return p.tabs.wholeList(ctx, *archive, k.Node)
+		case "headings":
+			return p.tabs.headings.get(listingLife, func() ([]byte, error) { return signedHeadings(ctx, k.Node) })
 		}
 		return p.tabs.chunk(ctx, *archive, k.Node, request)
 	})
@@ -205,6 +208,29 @@ func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *mem
 		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, s.chunks[i]) })
 		return codec.Encode(list), errors.Join(err, ctx.Err())
 	})
+}
+
+// signedHeadings returns, in CBOR, the records with the decisions that stand about the title and each moment.
+func signedHeadings(ctx context.Context, node *membership.Node) ([]byte, error) {
+	var standing catalogue.Records
+	type record struct {
+		signed []byte
+		files  []catalogue.File
+	}
+	var all []record
+	_, err := node.Search(ctx, catalogue.Filter{Telescope: catalogue.Stream, NoStream: true, Records: true}, func(s catalogue.Signed, items []catalogue.Item) {
+		if e := items[0].Entry; e.IsRecord() {
+			standing.Note(e)
+			all = append(all, record{slices.Clone(s), e.Files})
+		}
+	})
+	entries := [][]byte{}
+	for _, r := range all {
+		if slices.ContainsFunc(r.files, standing.IsHeading) {
+			entries = append(entries, r.signed)
+		}
+	}
+	return codec.Encode(entries), err
 }
 
 // signedEntry returns a chunk's own entry. That is the latest for its shelf, unless a later item has the same bytes.

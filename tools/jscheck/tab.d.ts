@@ -36,13 +36,15 @@ interface Played {
 /** What the node is to do, as its first message says. */
 type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; saveData: boolean; played: string };
 
-/** The answer to "list", "show", "archived" or "keepers". */
+/** The answer to "list", "show", "headings", "archived" or "keepers". */
 interface Checked {
   kind: "checked";
   genuine?: boolean;
   allowed?: string[];
-  /** The chunks of the show that can be fetched. Each line has a name, a time in Unix ms, and whether it is a keyframe. */
+  /** The chunks of the show that can be fetched. Each line has a name, a time in Unix ms, and whether it is a keyframe, follows a break, and was not seen live. */
   bytes?: Uint8Array<ArrayBuffer>;
+  /** Decisions about the title or a marker. A marker's time is zero if it was removed. */
+  headings?: { isTitle: boolean; text: string; timeMs: number; seq: string }[];
   unavailable?: number;
   coverage?: string;
   mayBeShort?: boolean;
@@ -67,6 +69,8 @@ type ToNode =
   | { kind: "archived"; name: string; bytes: Uint8Array }
   /** A keeper's list of the show. */
   | { kind: "list"; from: string; bytes: Uint8Array }
+  /** A keeper's signed records of the title and the markers. */
+  | { kind: "headings"; bytes: Uint8Array }
   /** Asks for the show that all the lists so far make. */
   | { kind: "show" }
   /** Addresses that a keeper has named. */
@@ -79,6 +83,8 @@ declare class Go {
 }
 
 interface Window {
+  /** The download that load.js has begun. It is null once it has been taken, or it is too late for one. */
+  earlyNode?: { download: AbortController; answer: Promise<Response> } | null;
   ManagedMediaSource?: typeof MediaSource;
 }
 

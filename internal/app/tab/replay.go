@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
 	"syscall/js"
 	"time"
 
@@ -39,6 +40,8 @@ func (r *replayer) obey(message js.Value) {
 		post("checked", object{"genuine": r.survey.Add(message.Get("from").String(), bytesOf(message.Get("bytes"))) == nil}, nil)
 	case "show":
 		r.postShow()
+	case "headings":
+		r.postHeadings(bytesOf(message.Get("bytes")))
 	case "archived":
 		data, at, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
 		genuine := err == nil && (at.Seq > r.last || chunk.EpochOf(at.Seq) != chunk.EpochOf(r.last))
@@ -58,12 +61,21 @@ func (r *replayer) obey(message js.Value) {
 	}
 }
 
+func (r *replayer) postHeadings(entries []byte) {
+	found, err := archived.OpenHeadings(r.broadcast, entries)
+	headings := make([]any, len(found))
+	for i, h := range found {
+		headings[i] = object{"isTitle": h.IsTitle, "text": h.Text, "timeMs": time.Duration(h.Time).Milliseconds(), "seq": strconv.FormatUint(h.Seq, 10)}
+	}
+	post("checked", object{"genuine": err == nil, "headings": headings}, nil)
+}
+
 // postShow sends the chunks as lines of text, which is far quicker than making an object of each.
 func (r *replayer) postShow() {
 	rows, unavailable := []byte{}, 0
 	for _, row := range r.survey.Show() {
 		if row.Available {
-			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break)
+			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen)
 		} else {
 			unavailable++
 		}

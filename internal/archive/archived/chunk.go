@@ -42,28 +42,53 @@ func Open(origin identity.Key, name string, answer []byte) (data []byte, at Plac
 	return r, at, nil
 }
 
+// openFiles checks a signed entry of the stream, and returns its files and their number.
+func openFiles(origin identity.Key, entry []byte) (r items, files int, err error) {
+	body, err := sign.Entry.Open(origin, origin, entry)
+	if err != nil {
+		return nil, 0, err
+	}
+	// An entry is [telescope, shelves, [[name, size, time, hash, seq, ...], ...], ...], in every version.
+	r = items(body[min(positionBytes, len(body)):])
+	r.length()
+	if string(r.text()) != stream {
+		return nil, 0, ErrOtherBytes
+	}
+	r.skip()
+	files = r.length()
+	return r, files, nil
+}
+
+type file struct {
+	name string
+	time int64
+	hash []byte
+	seq  uint64
+}
+
+// file reads a file up to its facts.
+func (r *items) file() (f file) {
+	r.length()
+	f.name = string(r.text())
+	r.skip()
+	f.time, f.hash, f.seq = r.integer(), r.text(), r.number()
+	return f
+}
+
 // openEntry returns the place and the hash in the signed entry of a chunk.
 func openEntry(origin identity.Key, entry []byte) (at Place, hash []byte, err error) {
-	body, err := sign.Entry.Open(origin, origin, entry)
+	r, files, err := openFiles(origin, entry)
 	if err != nil {
 		return at, nil, err
 	}
-	// An entry is [telescope, shelves, [[name, size, time, hash, seq, ...]], ...], in every version.
-	r := items(body[min(positionBytes, len(body)):])
-	r.length()
-	telescope := string(r.text())
-	r.skip()
-	files := r.length()
-	r.length()
-	name := string(r.text())
-	r.skip()
-	began, hash := r.integer(), r.text()
+	f := r.file()
+	at = PlaceOf(f.name, f.seq, f.time)
 	// The operator's decisions are listed under the stream too, by other names.
-	if at = PlaceOf(name, r.number(), began); telescope != stream || files != 1 || at.Name() != name {
+	if files != 1 || at.Name() != f.name {
 		return Place{}, nil, ErrOtherBytes
 	}
 	at.Link = r.link()
-	return at, hash, nil
+	return at, f.hash, nil
 }
 
 // link reads a chunk's facts, of which it is the sixth. Entries of the first four releases have fewer.

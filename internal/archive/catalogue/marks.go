@@ -1,9 +1,6 @@
 package catalogue
 
-import (
-	"strings"
-	"time"
-)
+import "time"
 
 // Mark is a Moment with the Seq of the record that set it, or that removed it if its time is zero.
 type Mark struct {
@@ -19,7 +16,7 @@ func (c *Catalogue) Marks() (marks []Mark) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.records.moments {
-		m := Mark{Moment{Name: unescapeMoment.Replace(strings.TrimPrefix(f.Name, momentPrefix))}, f.Seq}
+		m := Mark{Moment{Name: momentName(f)}, f.Seq}
 		if f.Time != 0 {
 			m.Time = time.Unix(0, f.Time)
 		}

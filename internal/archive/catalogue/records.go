@@ -3,6 +3,7 @@ package catalogue
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"umbra/internal/archive/archived"
 )
 
 // A record is a decision of the operator. It is stored as an entry, so it is signed, replicated and kept
@@ -20,7 +23,7 @@ import (
 const (
 	withdrawnPrefix = "withdrawn/" // and a hash of the path; the file's Hash is that of the version
 	restoredPrefix  = "restored/"
-	momentPrefix    = "moment/" // and its name; the file's Time is when it happened
+	momentPrefix    = archived.MomentPrefix // the file's Time is when it happened
 
 	maxMomentBytes = 256
 )
@@ -71,10 +74,12 @@ func (m Moment) Decision() (File, error) {
 }
 
 // A moment's name is one part of a path, whatever slashes and dots it has.
-var (
-	escapeMoment   = strings.NewReplacer("%", "%25", "/", "%2F", ".", "%2E")
-	unescapeMoment = strings.NewReplacer("%25", "%", "%2F", "/", "%2E", ".")
-)
+var escapeMoment = strings.NewReplacer("%", "%25", "/", "%2F", ".", "%2E")
+
+func momentName(f File) string {
+	name, _ := archived.MomentIn(f.Name)
+	return name
+}
 
 // momentKey is the same for "Second contact", "second-contact" and "C2".
 func momentKey(name string) string {
@@ -124,7 +129,7 @@ func (r *Records) Note(e *Entry) {
 			r.hashes[start] = true
 			r.noteWithdrawal(versionKey{start, key}, f)
 		case momentPrefix:
-			decide(r.moments, momentKey(unescapeMoment.Replace(key)), f)
+			decide(r.moments, momentKey(momentName(f)), f)
 		case settingPrefix:
 			key, _, _ = strings.Cut(key, "/")
 			decide(r.settings, key, f)
@@ -182,11 +187,21 @@ func (r *Records) Moments() []Moment {
 	moments := []Moment{}
 	for _, key := range slices.Sorted(maps.Keys(r.moments)) {
 		if f := r.moments[key]; f.Time != 0 {
-			moments = append(moments, Moment{unescapeMoment.Replace(strings.TrimPrefix(f.Name, momentPrefix)), time.Unix(0, f.Time).UTC()})
+			moments = append(moments, Moment{momentName(f), time.Unix(0, f.Time).UTC()})
 		}
 	}
 	slices.SortStableFunc(moments, func(a, b Moment) int { return a.Time.Compare(b.Time) })
 	return moments
+}
+
+// IsHeading reports whether a decision is the one that stands about the title, or about a moment.
+func (r *Records) IsHeading(f File) bool {
+	h, ok := archived.HeadingIn(f.Name)
+	stands := r.moments[momentKey(h.Text)]
+	if h.IsTitle {
+		stands = r.settings[base64.RawURLEncoding.EncodeToString([]byte(archived.TitleKey))]
+	}
+	return ok && stands.Seq == f.Seq
 }
 
 // NextDecision is a Seq that outranks every record in the catalogue. It follows the

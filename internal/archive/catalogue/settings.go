@@ -4,20 +4,16 @@ import (
 	"encoding/base64"
 	"strings"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
-// settingPrefix is followed by a key in base64 for URLs, and a slash. Then come ":" and the escaped value,
-// or as earlier releases wrote, "=" and the value in base64.
-const settingPrefix = "setting/"
+const settingPrefix = archived.SettingPrefix
 
 // A value is one part of a path. No character takes more than four bytes in it, so the longest announcement fits.
-var (
-	escapeValue   = strings.NewReplacer("%", "%25", "/", "%2F", "\x00", "%00")
-	unescapeValue = strings.NewReplacer("%25", "%", "%2F", "/", "%00", "\x00")
-)
+var escapeValue = strings.NewReplacer("%", "%25", "/", "%2F", "\x00", "%00")
 
 // Setting is a decision of the operator that the archive keeps, mainly for an origin that has missed or lost it. The higher Seq stands.
 type Setting struct {
@@ -39,21 +35,11 @@ func (s Setting) Decision() (File, error) {
 	return f, CheckName(f.Name)
 }
 
-func readSetting(f File) (s Setting, ok bool) {
-	keyText, valueText, _ := strings.Cut(strings.TrimPrefix(f.Name, settingPrefix), "/")
-	key, badKey := base64.RawURLEncoding.DecodeString(keyText)
-	if escaped, found := strings.CutPrefix(valueText, ":"); found {
-		return Setting{string(key), unescapeValue.Replace(escaped), f.Seq}, badKey == nil
-	}
-	value, badValue := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(valueText, "="))
-	return Setting{string(key), string(value), f.Seq}, badKey == nil && badValue == nil
-}
-
 // Settings returns the record that stands for each key, in no order.
 func (r *Records) Settings() (settings []Setting) {
 	for _, f := range r.settings {
-		if s, ok := readSetting(f); ok {
-			settings = append(settings, s)
+		if key, value, ok := archived.SettingIn(f.Name); ok {
+			settings = append(settings, Setting{key, value, f.Seq})
 		}
 	}
 	return settings

@@ -226,6 +226,7 @@ export const sentences = {
   "No computer that keeps the show answers.": "No responde ningún equipo de los que guardan la emisión.",
   "Nothing of the show has been archived.": "No se ha archivado nada de la emisión.",
   "Shown live at {} UTC": "Emitido en directo el {} UTC",
+  "Recorded at {} UTC, not seen live": "Grabado el {} UTC, no se vio en directo",
   "Too few keepers answer to tell whether the show has more than this.": "Responden demasiado pocos equipos para saber si la grabación tiene más que esto.",
   "This page keeps asking.": "Esta página sigue preguntando.",
   "The replay skips {}, because no computer that keeps that part answers now.": "La grabación se salta {}, porque ahora no responde ningún equipo que guarde esa parte.",

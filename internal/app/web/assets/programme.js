@@ -1,6 +1,7 @@
 // What the operator tells the audience: the title, a countdown, the telescope on air, announcements and markers.
 
 import { fill, make, write } from "./dom.js";
+import { utc } from "./format.js";
 
 /** The name of the telescope changes when the picture does, which is this much after its first frame was made, at most. */
 const NOTES_TRAIL_MS = 1000;
@@ -54,6 +55,18 @@ export function showProgramme(pictureMs, replayAt, waitingForSource) {
 /** @param {Marker[]} markers @param {(timeMs: number) => string} replayAt */
 export function chapterLinks(markers, replayAt) {
   return markers.map(({ name, time_ms }) => make("a", { href: replayAt(time_ms), translate: "no" }, name));
+}
+
+/** The archive's way to tell that two names are one moment: see momentKey in its catalogue. @param {string} name */
+export function momentKey(name) {
+  const key = name.normalize().toLowerCase().replace(/[\s_-]+/g, " ").trim();
+  return key.replace(/^c([1-4])$/, (_, n) => `${["first", "second", "third", "fourth"][n - 1]} contact`);
+}
+
+/** Says when a replay's picture was taken. @param {number} timeMs NaN if there is none @param {boolean} wasLive */
+export function showClock(timeMs, wasLive) {
+  if (!timeMs) write({ clock: "" });
+  else write({ clock: wasLive ? `Shown live at ${utc(timeMs)} UTC` : `Recorded at ${utc(timeMs)} UTC, not seen live` });
 }
 
 /** A jump to a marker starts this much before it. The operator marks what they have just seen, and that was 3 s old. */

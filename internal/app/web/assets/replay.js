@@ -7,7 +7,7 @@ import { plural, roughly, utc, withUtcTimes } from "./format.js";
 import { stepOverHoles } from "./holes.js";
 import { bridgePauses } from "./pauses.js";
 import { Picture } from "./picture.js";
-import { askedTimeMs, chapterLinks } from "./programme.js";
+import { askedTimeMs, chapterLinks, momentKey, showClock } from "./programme.js";
 import { NO_H264 } from "./screen.js";
 
 const RETRY_MS = 2000;
@@ -63,6 +63,8 @@ let suspect = "";
 const skipped = [];
 /** How many seconds the playlist lacks, because none of their keepers answered. */
 let leftOut = 0;
+/** The stretches that reached the archive without having been on air. @type {{from_ms: number, to_ms: number}[]} */
+let notSeenLive = [];
 
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
@@ -130,8 +132,9 @@ async function play() {
   cover("Asking the keepers…", false);
   const url = playlistAddress();
   try {
-    /** @type {{chunks: number, unavailable: number, current: boolean, coverage: string}} */
-    const { chunks, unavailable, current, coverage } = await request("/archive/show", FOR_THE_LIST);
+    /** @type {{chunks: number, unavailable: number, current: boolean, coverage: string, not_seen_live?: typeof notSeenLive}} */
+    const { chunks, unavailable, current, coverage, not_seen_live = [] } = await request("/archive/show", FOR_THE_LIST);
+    notSeenLive = not_seen_live;
     write({ "show-as-of": withUtcTimes(coverage) });
     if (!chunks && !unavailable) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
@@ -218,12 +221,6 @@ async function regainLeftOut() {
   setTimeout(regainLeftOut, CHAPTERS_MS);
 }
 
-/** The archive's way to tell that two names are one moment: see momentKey in its catalogue. @param {string} name */
-function momentKey(name) {
-  const key = name.normalize().toLowerCase().replace(/[\s_-]+/g, " ").trim();
-  return key.replace(/^c([1-4])$/, (_, n) => `${["first", "second", "third", "fourth"][n - 1]} contact`);
-}
-
 /** Lists the archive's moments as chapters, since it has their corrections. While the show is on, the stream has a new one sooner. */
 async function showChapters() {
   /** @type {[Status | null, {name: string, time: string}[]]} */
@@ -259,7 +256,7 @@ function recover() {
 
 setInterval(() => {
   const time = picture.sourceTimeMs;
-  write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
+  showClock(time, !notSeenLive.some(({ from_ms, to_ms }) => from_ms <= time && time < to_ms));
   if (!isAtEnd()) write({ "replay-end": "" });
   if (!running) return;
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;

@@ -163,9 +163,8 @@ function follow(status) {
 }
 
 function replay() {
-  const { title, markers } = JSON.parse(recall("sessionStorage", NOTES) || "{}");
-  followProgramme({ programme: { title, markers } });
-  const recording = view.picture = new Replay(video, broadcast, (warnings) => showStage(null, warnings), giveUp);
+  const live = JSON.parse(recall("sessionStorage", NOTES) || "{}");
+  const recording = view.picture = new Replay(video, broadcast, live, (warnings) => showStage(null, warnings), giveUp);
   view.describe = () => recording.words();
   showStage(null, []);
 }

@@ -1,7 +1,8 @@
 // Starts umbra in a Worker, where a hidden or busy page cannot hold up its timers.
 
 import { Decompress } from "../vendor/fzstd.js";
-import { pause } from "./show.js";
+
+export const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
 
 /** @type {import("../states.js").Words} */
 export const DELAYED = { label: "Loading", tone: "degraded", title: "This page has not finished loading", detail: "A part of it could not be downloaded. The page keeps trying." };

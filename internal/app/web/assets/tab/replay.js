@@ -2,12 +2,13 @@
 
 import { bufferedEnd } from "../distance.js";
 import { find, write } from "../dom.js";
-import { plural, utc, withUtcTimes } from "../format.js";
-import { askedTimeMs } from "../programme.js";
+import { plural, withUtcTimes } from "../format.js";
+import { askedTimeMs, showClock } from "../programme.js";
 import { Screen } from "../screen.js";
+import { followHeadings } from "./headings.js";
 import { Keepers } from "./keepers.js";
-import { DELAYED, Node } from "./node.js";
-import { pause, survey } from "./show.js";
+import { DELAYED, Node, pause } from "./node.js";
+import { survey } from "./show.js";
 import { VideoSource } from "./source.js";
 
 /** How far past the playhead the video is filled, and how much is kept behind it. */
@@ -28,8 +29,10 @@ const LEFT_OUT = { code: "left-out", severity: "degraded" };
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
 const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
 
+/** @param {import("./show.js").Show | undefined} show @param {number} atMs */
+const chunkAt = (show, atMs) => show?.chunks.findLast(({ timeMs }) => timeMs <= atMs);
 /** @param {import("./show.js").Show} show @param {number} atMs */
-const positionAt = (show, atMs) => show.chunks.findLast(({ timeMs }) => timeMs <= atMs)?.positionS ?? 0;
+const positionAt = (show, atMs) => chunkAt(show, atMs)?.positionS ?? 0;
 
 export class Replay extends Screen {
   #node;
@@ -67,10 +70,11 @@ export class Replay extends Screen {
   /**
    * @param {HTMLVideoElement} video
    * @param {Broadcast} broadcast
+   * @param {Programme} live what this tab last had from the live show
    * @param {(warnings: Warning[]) => void} report
    * @param {(why: string) => void} fail
    */
-  constructor(video, broadcast, report, fail) {
+  constructor(video, broadcast, live, report, fail) {
     super(video);
     this.#report = report;
     this.#node = new Node({ ...broadcast, replay: true }, (message) => {
@@ -91,12 +95,13 @@ export class Replay extends Screen {
     find("chapters", HTMLElement).addEventListener("click", ({ target }) => {
       if (target instanceof HTMLAnchorElement && target.href === location.href) this.#goToMarker();
     });
-    setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
+    setInterval(() => showClock(this.sourceTimeMs, !chunkAt(this.#show, this.sourceTimeMs)?.unseen), LOOK_EVERY_MS);
     survey(this.#keepers, this.#node, (show) => {
       if (!this.#show?.chunks.length) this.#unanswered = !show;
       this.#better = show ?? this.#better;
       this.#wake();
     }, () => this.#next === this.#show?.chunks.length);
+    followHeadings(this.#keepers, this.#node, live);
     this.#run();
   }
 

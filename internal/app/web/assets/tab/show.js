@@ -1,5 +1,7 @@
 // Finds out what the archived show is. The node joins several keepers' lists, and judges them by the origin's checkpoints.
 
+import { pause } from "./node.js";
+
 /** How many keepers are asked for their lists, as archived.PeersCompared is in a program. */
 const COMPARED = 3;
 /** While the show may be short, further keepers are asked, up to this many in a round. */
@@ -16,14 +18,12 @@ const LONGEST_CHUNK_MS = 30000;
 
 /**
  * @typedef {object} Show
- * @property {{name: string, timeMs: number, keyframe: boolean, positionS: number}[]} chunks
+ * @property {{name: string, timeMs: number, keyframe: boolean, unseen: boolean, positionS: number}[]} chunks
  * @property {number} lengthS
  * @property {number} unavailable how many chunks were left out, because no keeper that answers has them
  * @property {string} coverage as of when the list is complete, in words; empty while keepers are still being asked
  * @property {boolean} mayBeShort
  */
-
-export const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
 
 /**
  * Gives take each better show, until there is one that lacks no second and that nothing suggests to be short. It gives nothing if no keeper answers.
@@ -73,11 +73,11 @@ async function readShow(node) {
   const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await node.ask({ kind: "show" });
   let [lastSeq, lastMs, positionS] = [NaN, NaN, -1];
   const chunks = new TextDecoder().decode(bytes).split("\n").slice(0, -1).map((line) => {
-    const [name, time, keyframe, broke] = line.split(" ");
+    const [name, time, keyframe, broke, unseen] = line.split(" ");
     const [seq, timeMs] = [parseInt(name), Number(time)];
     positionS += seq === lastSeq + 1 && broke !== "true" && timeMs > lastMs && timeMs - lastMs <= LONGEST_CHUNK_MS ? (timeMs - lastMs) / 1000 : 1;
     [lastSeq, lastMs] = [seq, timeMs];
-    return { name, timeMs, keyframe: keyframe === "true", positionS };
+    return { name, timeMs, keyframe: keyframe === "true", unseen: unseen === "true", positionS };
   });
   return { chunks, lengthS: positionS + 1, unavailable, coverage, mayBeShort };
 }
