@@ -25,6 +25,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/recap"
 	"umbra/internal/app/site"
 	"umbra/internal/archive/archived"
 	"umbra/internal/base/codec"
@@ -214,6 +215,7 @@ func TestAPhoneJoinsPastDeadEntryPeersAndSurvivesALockedScreen(t *testing.T) {
 	if phone.getJSON("/status", &s); s.Slots != 0 {
 		t.Errorf("a phone offers %d slots", s.Slots)
 	}
+	origin.waitReport("only a phone", func(r recap.Report) bool { return r.Phone > 0 && r.Browser+r.Program == 0 })
 }
 
 func TestThePagePlaysInAFolderAndInAFrameOfAnotherSite(t *testing.T) {
