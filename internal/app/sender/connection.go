@@ -141,6 +141,9 @@ func (c *connection) answers() bool {
 	return !c.silent()
 }
 
+// hasRecovered reports whether a connection that was silent is as good as a new one. Further strands may still be seconds from their next try.
+func (c *connection) hasRecovered() bool { return c.answers() && len(c.strandsInUse()) == 1 }
+
 func (c *connection) steadyFor() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -96,7 +96,7 @@ func (s *sender) stayConnected(ctx context.Context, a *address) {
 			wait.For(ctx, pingEvery/2)
 			continue
 		}
-		next, err := s.dial(ctx, a.addr, current.answers)
+		next, err := s.dial(ctx, a.addr, current.hasRecovered)
 		switch {
 		case next != nil:
 			current = s.adopt(a, next, current)

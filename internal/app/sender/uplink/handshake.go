@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -71,6 +72,20 @@ func Explain(err error) error {
 	return err
 }
 
+// lastTokens is the newest token from each origin. It saves the round trip in which the origin checks the sender's address.
+// QUIC's own store gives each token out once, so the tries during a drop would use them all up.
+type lastTokens struct{ byHost sync.Map }
+
+func (t *lastTokens) Put(host string, token *quic.ClientToken) { t.byHost.Store(host, token) }
+
+func (t *lastTokens) Pop(host string) *quic.ClientToken {
+	stored, _ := t.byHost.Load(host)
+	token, _ := stored.(*quic.ClientToken)
+	return token
+}
+
+var tokens lastTokens
+
 // Dial connects to an origin, which must prove that it has the broadcast's key.
 func Dial(ctx context.Context, from *quic.Transport, to netip.AddrPort, broadcast ed25519.PublicKey) (*quic.Conn, error) {
 	return from.Dial(ctx, net.UDPAddrFromAddrPort(to), &tls.Config{
@@ -85,7 +100,7 @@ func Dial(ctx context.Context, from *quic.Transport, to netip.AddrPort, broadcas
 		},
 	}, &quic.Config{
 		MaxIdleTimeout: idleTimeout, KeepAlivePeriod: idleTimeout / 4, MaxIncomingStreams: -1, MaxIncomingUniStreams: -1,
-		InitialPacketSize: wire.MaxDatagram, DisablePathMTUDiscovery: true,
+		InitialPacketSize: wire.MaxDatagram, DisablePathMTUDiscovery: true, TokenStore: &tokens,
 	})
 }
 
