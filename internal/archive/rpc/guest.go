@@ -6,10 +6,10 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quic-go/quic-go"
 
+	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
 )
 
@@ -70,7 +70,7 @@ func (g *Guest) admitting(limit AdmitFunc) AdmitFunc {
 		leave()
 		mu.Lock()
 		defer mu.Unlock()
-		if looks.Allow(time.Now()) {
+		if looks.Allow(task.Now(ctx)) {
 			return context.WithValue(ctx, guestOnlyKey{}, true), nil
 		}
 		return nil, err
