@@ -8,6 +8,11 @@
 //
 // With -entries it times queries of a generated catalogue instead.
 //
+// With -keepers it adds the small files to so many, loses a tenth of them, waits for the repair, and fetches with the origin off.
+// These commands do that with as many shelves as 3 TB have:
+//
+//	go build -tags smallshelves ./cmd/umbra && go run ./tools/archivebench -umbra ./umbra -keepers 100 -files 47000
+//
 // It needs five times the large file's size in free disk.
 package main
 
@@ -33,14 +38,18 @@ func main() {
 	files := flag.Int("files", 20_000, "how many small files; 0 leaves them out")
 	rsync := flag.Bool("rsync", true, "time rsync too")
 	entries := flag.Int("entries", 0, "time only queries, of a catalogue of so many files")
+	keepers := flag.Int("keepers", 0, "time only a repair, among so many keepers")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	fmt.Printf("%-44s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
 	loads := []workload{
-		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6},
-		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall},
+		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6, 0},
+		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall, *keepers},
+	}
+	if *keepers > 0 {
+		loads = loads[1:]
 	}
 	if *entries > 0 {
 		loads = []workload{{name: fmt.Sprint(*entries, " entries"), files: *entries}}
@@ -61,6 +70,7 @@ type workload struct {
 	name        string
 	files       int
 	least, most int64
+	keepers     int // for a repair
 }
 
 func (w workload) run(ctx context.Context, scratch, umbra string, rsync bool) (err error) {
@@ -78,6 +88,9 @@ func (w workload) run(ctx context.Context, scratch, umbra string, rsync bool) (e
 	}
 	if err := w.write(frames); err != nil {
 		return err
+	}
+	if w.keepers > 0 {
+		return (&trial{workload: w, frames: frames}).in(ctx, filepath.Join(dir, "umbra"), umbra, (*trial).repair)
 	}
 	if err := (&trial{workload: w, frames: frames}).in(ctx, filepath.Join(dir, "umbra"), umbra, (*trial).umbra); err != nil || !rsync {
 		return err

@@ -21,37 +21,52 @@ import (
 
 func keeperName(i int) string { return fmt.Sprint("keeper-", i) }
 
-// startArchive starts an origin and three keepers, and returns the functions that stop them, the origin's first.
-func (t *trial) startArchive() (origin daemon.Ready, stops []func(), err error) {
+// startArchive starts an origin and some keepers, and returns the functions that kill them, the origin's first.
+func (t *trial) startArchive(keepers int) (origin daemon.Ready, stops []func(), err error) {
 	origin, stop, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
 	stops = append(stops, stop)
-	for i := 0; i < placement.Quorum && err == nil; i++ {
+	for i := 0; i < keepers && err == nil; i++ {
 		_, stop, err = t.node(keeperName(i), "keep", origin.Link, "--keep", "1TB")
 		stops = append(stops, stop)
 	}
 	if err != nil {
 		return origin, nil, err
 	}
-	return origin, stops, await(t.ctx, "the keepers", func() bool { return archiveOf(origin).Keepers == placement.Quorum })
+	return origin, stops, await(t.ctx, "the keepers", func() bool { return archiveOf(origin).Keepers == keepers })
+}
+
+// add times new stations that add the workload side by side. There is one for each pattern of files to leave out.
+func (t *trial) add(origin daemon.Ready, excluded ...string) error {
+	var adds []*exec.Cmd
+	for i, pattern := range excluded {
+		station := filepath.Join(t.dir, fmt.Sprint("station-", i))
+		authorise := t.command("archive", "authorise", origin.Link, "--data", filepath.Join(t.dir, "origin"), "--telescope", "bench", "--out", station)
+		if said, err := authorise.CombinedOutput(); err != nil {
+			return fmt.Errorf("authorise: %w\n%s", err, said)
+		}
+		adds = append(adds, t.command("archive", "add", "--station", station, "--exclude", pattern, t.frames))
+	}
+	return t.time("umbra add", adds...)
+}
+
+// get times fetching the workload, and compares it.
+func (t *trial) get(step, link string) error {
+	out := filepath.Join(t.dir, "out")
+	if err := t.time(step, t.command("archive", "get", link, "--telescope", "bench", "--out", out)); err != nil {
+		return err
+	}
+	return t.compare(t.frames, filepath.Join(out, "bench", filepath.Base(t.frames)))
 }
 
 func (t *trial) umbra() error {
-	origin, stops, err := t.startArchive()
+	origin, stops, err := t.startArchive(placement.Quorum)
 	if err != nil {
 		return err
 	}
-	station, out := filepath.Join(t.dir, "station"), filepath.Join(t.dir, "out")
-	authorise := t.command("archive", "authorise", origin.Link, "--data", filepath.Join(t.dir, "origin"), "--telescope", "bench", "--out", station)
-	if said, err := authorise.CombinedOutput(); err != nil {
-		return fmt.Errorf("authorise: %w\n%s", err, said)
-	}
-	if err := t.time("umbra add", t.command("archive", "add", "--station", station, t.frames)); err != nil {
+	if err := t.add(origin, "nothing"); err != nil {
 		return err
 	}
-	if err := t.time("umbra get", t.command("archive", "get", origin.Link, "--telescope", "bench", "--out", out)); err != nil {
-		return err
-	}
-	if err := t.compare(t.frames, filepath.Join(out, "bench", filepath.Base(t.frames))); err != nil {
+	if err := t.get("umbra get", origin.Link); err != nil {
 		return err
 	}
 	if err := t.time("umbra ls", t.command("archive", "ls", origin.Link)); err != nil {

@@ -76,7 +76,7 @@ func (t *trial) queries() error {
 
 // keepersOfCatalogue starts keepers, gives them the catalogue while they are stopped, and returns their link and one of them.
 func (t *trial) keepersOfCatalogue() (link string, keeper daemon.Ready, err error) {
-	origin, stopAll, err := t.startArchive()
+	origin, stopAll, err := t.startArchive(placement.Quorum)
 	if err != nil {
 		return "", keeper, err
 	}

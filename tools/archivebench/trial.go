@@ -53,35 +53,51 @@ func (t *trial) serve(cmd *exec.Cmd) error {
 	return err
 }
 
-// time runs commands side by side, and prints a row. Earlier writes reach the
-// disk first, so that no step pays for another.
+// usage is what the commands of one step took.
+type usage struct {
+	cpu    time.Duration
+	peakKB int64
+}
+
+// time runs commands side by side, and prints a row.
 func (t *trial) time(step string, commands ...*exec.Cmd) error {
-	syscall.Sync()
-	cpuBefore, _ := t.serverUsage()
+	return t.measure(step, func() (usage, error) { return runAll(commands) })
+}
+
+func runAll(commands []*exec.Cmd) (used usage, err error) {
 	complaints := make([]bytes.Buffer, len(commands))
 	var running []*launch.Process
-	began := time.Now()
 	for i, cmd := range commands {
 		cmd.Stderr = &complaints[i]
 		p, err := launch.Start(cmd)
 		if err != nil {
-			return err
+			return used, err
 		}
 		running = append(running, p)
 	}
-	var cpu time.Duration
-	var peakKB int64
 	for i, cmd := range commands {
 		if err := running[i].Wait(); err != nil {
-			return fmt.Errorf("%s: %w\n%s", step, err, &complaints[i])
+			return used, fmt.Errorf("%w\n%s", err, &complaints[i])
 		}
-		cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-		peakKB = max(peakKB, int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss))
+		used.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		used.peakKB = max(used.peakKB, int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss))
+	}
+	return used, nil
+}
+
+// measure prints a row for some work. Earlier writes reach the disk first, so that no step pays for another.
+func (t *trial) measure(step string, work func() (usage, error)) error {
+	syscall.Sync()
+	cpuBefore, _ := t.serverUsage()
+	began := time.Now()
+	used, err := work()
+	if err != nil {
+		return fmt.Errorf("%s: %w", step, err)
 	}
 	wall := time.Since(began)
 	serverCPU, serverKB := t.serverUsage()
 	fmt.Printf("%-44s %8.2f %8.2f %8.0f %11.2f %9.0f\n", t.name+": "+step,
-		wall.Seconds(), cpu.Seconds(), megabytes(peakKB), (serverCPU - cpuBefore).Seconds(), megabytes(serverKB))
+		wall.Seconds(), used.cpu.Seconds(), megabytes(used.peakKB), (serverCPU - cpuBefore).Seconds(), megabytes(serverKB))
 	return nil
 }
 

@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// Files under smallBytes share shelves of up to packBytes, so that a
-	// thousand sidecar files cost one sync and one entry, not a thousand.
-	smallBytes = 1 << 20
-	packBytes  = 8 << 20
+	// packBytes is the most that a shelf of small files holds.
+	packBytes = 8 << 20
 	// MaxFileBytes is the largest file.
 	MaxFileBytes = catalogue.MaxShelves * store.MaxBytes
 	// hashesSuffix names a file that earlier releases left beside the receipt.
