@@ -3,3 +3,32 @@
 **The question.** Do 10,000 real processes, with real browsers among them, agree with the simulator on `crowd`, while machines are cut off and destroyed?
 Every figure for a large crowd of phones comes from the simulator. One machine of 32 cores has confirmed it only for the 900 programs of `crowd-lab`, whose servers have under 100 children each.
 Those take 7 cores, and a browser takes 0.3, so 10,000 need about 100 cores, and twice that to keep the lab's own delay small.
+
+**The method.** `scenarios/crowd-machines.toml` is a twentieth of `crowd`, with 60 real Chromiums. It ran on 56 virtual machines of 8 cores, and in the simulator with the same list of machines.
+Machine 9 vanished in the lab's network at 120 s, and was really destroyed 5 s later. Machine 12 was cut off in the lab's network from 165 to 185 s, since a real cut would silence its checker too.
+
+## The first run
+
+Both sides were built from the tree of 31ac4442.
+
+| | Real processes | Simulator |
+| --- | --- | --- |
+| Viewers that tried | 16,463 | 16,355 |
+| Seconds not at full quality | 0.595 | 0.565 |
+| Seconds with no picture | 494 of 1,324,107 | 0 of 1,325,600 |
+| First picture, p50 and p99 | 1.67 s, 7.54 s | 1.53 s, 3.83 s |
+| Lag, p50 and p99 | 1.34 s, 3.91 s | 1.27 s, 2.59 s |
+| Changes of picture a minute | 0.20 | 0.21 |
+| Copies for each building, mean and most | 1.04, 1.16 | 1.05, 1.19 |
+| Mean depth | 4.01 | 4.04 |
+| Room used | 0.751 | 0.794 |
+| Refusals for each join | 13.7 | 5.3 |
+| The origin's peak of control traffic | 2.39 Mbps | 1.13 Mbps |
+| Violations | 16 | 0 |
+
+Until 120 s, with 6,000 running, the numbers on the full picture were within 3% of each other in each 10 s. From then on the lab fell behind, and ended with 9% fewer.
+The lab called the run overloaded: the busiest machine was over 85% busy from 120 s on, and 18 machines started processes over 250 ms late.
+
+- Six joiners, all started between 136 and 145 s, were told nothing for 20 to 124 s. They are nearly all of the dark seconds. The run kept no logs, so the cause is unknown.
+- Five more were told late in the last 7 s, and four viewers were over 9 s behind for up to 0.15 s without saying so.
+- From 230 s the median lag rose from 1.4 to 3.3 s. The slowest machine's switch was then 10 ms late.
