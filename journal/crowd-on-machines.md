@@ -29,6 +29,7 @@ Both sides were built from the tree of 31ac4442.
 Until 120 s, with 6,000 running, the numbers on the full picture were within 3% of each other in each 10 s. From then on the lab fell behind, and ended with 9% fewer.
 The lab called the run overloaded: the busiest machine was over 85% busy from 120 s on, and 18 machines started processes over 250 ms late.
 
-- Six joiners, all started between 136 and 145 s, were told nothing for 20 to 124 s. They are nearly all of the dark seconds. The run kept no logs, so the cause is unknown.
+- Six joiners were told nothing for 20 to 124 s, which is nearly all of the dark seconds. They came between the lab's noticing the lost machine and the end of the early crowds.
+  The lab had a bug that fits: it went on starting viewers at a carrier's address that was on the lost machine. That is mended. The run kept no logs to prove it.
 - Five more were told late in the last 7 s, and four viewers were over 9 s behind for up to 0.15 s without saying so.
 - From 230 s the median lag rose from 1.4 to 3.3 s. The slowest machine's switch was then 10 ms late.

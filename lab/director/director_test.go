@@ -206,3 +206,22 @@ func TestSource(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyStartsAtAnAddressOfALostMachine(t *testing.T) {
+	s := parse(t, `crowd = [{ name = "a", count = 10, arrive_s = [0, 50], upload = [{ share = 1, mbps = 5 }], unreachable = 1.0, per_address = 10 }]`)
+	w := &diary{checker: check.New(s)}
+	d, err := New(s, w, w.checker)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for d.StartOrigin(); len(w.started) < 2; {
+		w.now = d.Step(w.now)
+	}
+	d.Lose(w.now, []check.HostID{w.started[1].Host})
+	for w.now < s.Duration.D() {
+		w.now = d.Step(w.now)
+	}
+	if late := len(w.started) - 2; late != 0 {
+		t.Errorf("%d viewers were started on the lost machine", late)
+	}
+}

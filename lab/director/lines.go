@@ -65,6 +65,7 @@ func (d *Director) addHost(spec Host) *host { return d.addSharingHost(spec, nil,
 func (d *Director) addSharingHost(spec Host, line, address *host) *host {
 	h := &host{Host: spec}
 	h.line, h.address = cmp.Or(line, h), cmp.Or(address, h)
+	h.lost = h.address.lost // the hosts at one address are on one machine
 	h.ID = d.checker.AddHost(spec.UploadMbps)
 	h.Line, h.Address = h.line.ID, h.address.ID
 	d.checker.Connect(h.ID, h.Line, check.Connection{Access: h.Access, DownloadMbps: h.DownloadMbps, LongestStall: h.Stalls.For[1], NoUDP: h.NoUDP, Kind: h.Kind})
