@@ -42,15 +42,15 @@ func newArchiveExport() *cobra.Command {
 			}
 			flags.telescope = catalogue.Stream // all of it, since the chunks beside the span show what is missing at its ends
 			return flags.run(cmd, args, func(p *picked) error {
-				var first, last uint64
+				var numbers numbering
 				clocks := chain.ClocksOf(p.items)
 				oneTelescope := cmd.Flags().Changed("telescope")
 				if oneTelescope {
 					p.keepSentBy(telescope)
 				}
-				p.items, first, last = want.cutWithLate(p.items)
-				var notes []chain.Note
-				p.items, notes = chain.Part(p.items, clocks, order)
+				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
+				show, notes := chain.Part(p.items, clocks, order)
+				p.items, numbers.spare = show, spareAmong(p.items, show)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")
 				} else if len(p.items) == 0 && oneTelescope {
@@ -61,7 +61,7 @@ func newArchiveExport() *cobra.Command {
 				p.doubts.Kept, _, _ = want.cut(p.doubts.Kept)
 				p.doubts.LeftOut, _, _ = want.cut(p.doubts.LeftOut)
 				doubt := p.reportNotes(append(notes, p.doubts.Notes()...), orderChosen)
-				return cmp.Or(p.export(out, first, last), doubt)
+				return cmp.Or(p.export(out, numbers), doubt)
 			})
 		},
 	}
@@ -86,8 +86,8 @@ func (p *picked) keepSentBy(telescope string) {
 	}
 }
 
-// export writes the picked chunks, and reports as gaps the other numbers from first to last. It leaves out a chunk that is listed but cannot be fetched, and then fails.
-func (p *picked) export(out string, first, last uint64) (err error) {
+// export writes the picked chunks, and reports as gaps the other numbers. It leaves out a chunk that is listed but cannot be fetched, and then fails.
+func (p *picked) export(out string, numbers numbering) (err error) {
 	partial := out + ".part"
 	file, err := os.Create(partial)
 	if err != nil {
@@ -122,7 +122,7 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	gaps := p.reportGaps(written, first, last)
+	gaps := p.reportGaps(numbers.gaps(written))
 	report, err := mp4.Finish()
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err

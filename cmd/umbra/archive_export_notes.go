@@ -3,8 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"umbra/internal/stream/chain"
@@ -52,30 +50,4 @@ func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error)
 		p.flags.print(p.cmd, event, "chunks %d to %d: %s", n.From, n.To, noteTexts[n.Kind])
 	}
 	return doubt
-}
-
-// reportGaps prints the numbers from first to last that were not written, and returns how many gaps they make.
-// It passes over those at which a sender's own numbers show that no second is missing.
-func (p *picked) reportGaps(written []chain.Place, first, last uint64) (gaps int) {
-	// A chunk is joined to the file's ends too.
-	type joins struct{ before, after bool }
-	joined := map[uint64]joins{}
-	for i, at := range written {
-		isSent := !at.Sent().IsZero()
-		joined[at.Seq] = joins{isSent && (i == 0 || isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || isNextSecond(at, written[i+1]))}
-	}
-	next := first
-	for _, seq := range append(slices.Sorted(maps.Keys(joined)), last+1) {
-		if seq > next && !(joined[next-1].after && joined[seq].before) {
-			gaps++
-			p.flags.print(p.cmd, map[string]any{"event": "gap", "from": next, "to": seq - 1}, "gap: chunks %d to %d", next, seq-1)
-		}
-		next = seq + 1
-	}
-	return gaps
-}
-
-func isNextSecond(last, next chain.Place) bool {
-	a, b := last.Sent(), next.Sent()
-	return a.Tape == b.Tape && a.Number+1 == b.Number
 }

@@ -112,9 +112,7 @@ func (s *second) after(other *second) time.Duration {
 	return s.Time.Sub(other.Time)
 }
 
-func (s *second) continuesTape(last *second) bool {
-	return s.sent.Tape == last.sent.Tape && s.sent.Number == last.sent.Number+1
-}
+func (s *second) continuesTape(last *second) bool { return s.sent.Follows(last.sent) }
 
 func (s *second) sameTelescope(other *second) bool {
 	return !s.sent.IsZero() && !other.sent.IsZero() && s.telescope == other.telescope

@@ -17,6 +17,9 @@ type ID struct {
 // IsZero reports whether the ID names no second.
 func (id ID) IsZero() bool { return id.Tape == 0 }
 
+// Follows reports whether this is the very next second after another.
+func (id ID) Follows(last ID) bool { return id.Tape == last.Tape && id.Number == last.Number+1 }
+
 // Second describes one that is whole.
 type Second struct {
 	ID

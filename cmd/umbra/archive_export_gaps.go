@@ -1,0 +1,65 @@
+package main
+
+import (
+	"maps"
+	"slices"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chain"
+)
+
+// numbering is what export finds the gaps in.
+type numbering struct {
+	first, last uint64
+	// spare has the senders' chunks that the show does not need. It has a longer one of that second, or another telescope's.
+	spare map[uint64]bool
+}
+
+// A gap is numbers that were not written, with both ends included.
+type gap struct{ from, to uint64 }
+
+func spareAmong(listed, show []catalogue.Item) map[uint64]bool {
+	spare := map[uint64]bool{}
+	for _, it := range listed {
+		spare[it.Seq] = !it.Place().Sent().IsZero()
+	}
+	for _, it := range show {
+		delete(spare, it.Seq)
+	}
+	return spare
+}
+
+// gaps leaves out those at which a sender's own numbers show that no second is missing. The chunks are in the file's order.
+func (n numbering) gaps(written []chain.Place) (gaps []gap) {
+	// A sender's chunk also counts as joined to the file's ends.
+	type joins struct{ before, after bool }
+	joined := map[uint64]joins{}
+	for i, at := range written {
+		isSent := !at.Sent().IsZero()
+		joined[at.Seq] = joins{isSent && (i == 0 || isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || isNextSecond(at, written[i+1]))}
+	}
+	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
+	joined[n.first-1], joined[n.last+1] = joins{after: n.spare[n.first]}, joins{before: n.spare[n.last]}
+	last := n.first - 1
+	for _, seq := range numbers {
+		from := last + 1
+		for n.spare[from] {
+			from++
+		}
+		if seq > from && !(joined[last].after && joined[seq].before) {
+			gaps = append(gaps, gap{from, seq - 1})
+		}
+		last = seq
+	}
+	return gaps
+}
+
+func isNextSecond(last, next chain.Place) bool { return next.Sent().Follows(last.Sent()) }
+
+// reportGaps prints them, and returns their count.
+func (p *picked) reportGaps(gaps []gap) int {
+	for _, g := range gaps {
+		p.flags.print(p.cmd, map[string]any{"event": "gap", "from": g.from, "to": g.to}, "gap: chunks %d to %d", g.from, g.to)
+	}
+	return len(gaps)
+}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
+)
+
+func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
+	// Chunk 2 is the start of second 2. Those from 100 on came late.
+	seconds := map[uint64]uint32{1: 1, 4: 5, 100: 2, 101: 3, 102: 4}
+	for _, c := range []struct {
+		written []uint64
+		want    []gap
+	}{
+		{[]uint64{1, 100, 101, 102, 4}, nil},
+		{[]uint64{1, 100, 102, 4}, []gap{{101, 101}}},
+	} {
+		var written []chain.Place
+		for _, seq := range c.written {
+			record := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: 9, Number: seconds[seq]}, 0)}
+			written = append(written, chain.Place{Moment: chunk.Moment{Seq: seq}, Link: record.Link()})
+		}
+		if got := (numbering{1, 102, map[uint64]bool{2: true}}).gaps(written); !slices.Equal(got, c.want) {
+			t.Errorf("with the chunks %v, the gaps are %v", c.written, got)
+		}
+	}
+}
