@@ -239,7 +239,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	rp = whole.listed(r.URL.Query().Get("skip"))
 	rp = rp.withoutStrays(0, len(rp.Entries))
 	list := playlist{ended: true}
-	var chunks []uint64
+	var entries []int // of the items
 	initURI, decodable, opening := "", false, 0
 	for i, e := range rp.Entries {
 		if decodable = e.Keyframe || decodable && rp.follows(i); !decodable {
@@ -252,7 +252,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		if resumes {
 			initURI = fmt.Sprintf("%d.mp4", e.Seq)
 		}
-		chunks = append(chunks, e.Seq)
+		entries = append(entries, i)
 		list.items = append(list.items, item{
 			uri:     whole.segmentName(e.Seq, resumes, rp.ends(i)),
 			initURI: initURI,
@@ -273,7 +273,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if usesFFmpeg(r.UserAgent()) && slices.ContainsFunc(rp.Entries, func(e Entry) bool { return e.Late }) {
-		placeStretches(list.items, chunks)
+		rp.placeStretches(r.Context(), list.items, entries)
 	}
 	list.serve(w, r)
 }

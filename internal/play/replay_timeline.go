@@ -1,6 +1,7 @@
 package play
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -15,24 +16,44 @@ import (
 // stretchQuery gives the stretch's first chunk, and the timestamp that this is to have.
 const stretchQuery, stretchFormat = "stretch", "%d-%d"
 
-// stretchSlack is the most by which a stretch's last chunk is longer than the playlist says.
-const stretchSlack = 250 * time.Millisecond
+const (
+	// stretchSlack is for sound that ends after a stretch's pictures, or begins before them.
+	stretchSlack = 100 * time.Millisecond
+	// measureFor is how long a playlist may spend on reading the stretches' ends. The dates give their lengths only roughly.
+	measureFor = 5 * time.Second
+	// unmeasuredSlack follows a stretch that was not read. It is so long that players leap over it.
+	unmeasuredSlack = 30 * time.Second
+)
 
-// placeStretches adds that query to a playlist's items, which are of the given chunks.
-func placeStretches(items []item, chunks []uint64) {
-	query, position := "", media.MaxSpan.Duration() // a long exposure's sound begins before its picture
+// placeStretches adds that query to a playlist's items, which are of the entries with the given indexes.
+func (rp Replay) placeStretches(ctx context.Context, items []item, entries []int) {
+	ctx, cancel := context.WithTimeout(ctx, measureFor)
+	defer cancel()
+	start := media.MaxSpan.Duration() // a long exposure's sound begins before its picture
+	first, listed := entries[0], time.Duration(0)
 	for i := range items {
-		it := &items[i]
-		if i == 0 || it.isBreak {
-			position += stretchSlack
-			query = stretchQuery + "=" + fmt.Sprintf(stretchFormat, chunks[i], media.TicksOf(position))
-		}
-		separator := "?"
+		it, separator := &items[i], "?"
 		if strings.Contains(it.uri, "?") {
 			separator = "&"
 		}
-		it.uri, position = it.uri+separator+query, position+it.length
+		it.uri += separator + stretchQuery + "=" + fmt.Sprintf(stretchFormat, rp.Entries[first].Seq, media.TicksOf(start))
+		listed += it.length
+		if i+1 < len(items) && items[i+1].isBreak {
+			start += rp.roomFor(ctx, first, entries[i], listed)
+			first, listed = entries[i+1], 0
+		}
 	}
+}
+
+// roomFor returns the time that the stretch from one entry to another needs.
+func (rp Replay) roomFor(ctx context.Context, first, last int, listed time.Duration) time.Duration {
+	head, errHead := rp.content(ctx, rp.Entries[first].Seq)
+	tail, errTail := rp.aligned(ctx, last, rp.keyframeOf(last))
+	if errHead != nil || errTail != nil {
+		return listed + unmeasuredSlack
+	}
+	measured := tail.Video[0].DTS + (&media.Segment{Video: tail.Video}).Length() - head.Video[0].DTS
+	return max(0, measured.Duration()) + stretchSlack
 }
 
 // moveAsAsked carries out that query. If the stretch's first chunk cannot be fetched, the segment keeps its own times.
