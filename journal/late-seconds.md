@@ -27,7 +27,7 @@ That archives two streams for as long as the operator leaves a stand-in on air. 
 
 ## Wrong guesses
 
-- `export` was right at the first try, and the replay was assumed to be. ffmpeg lost 22 to 27 of about 820 pictures of it. It ignores a discontinuity, and drops pictures whose timestamps it has passed. With each stretch placed by the playlist, it lost none.
+- `export` was right at the first try, and the replay was assumed to be. ffmpeg lost 22 to 27 of about 820 pictures of it. It ignores a discontinuity, and drops pictures whose timestamps it has passed. Placing each stretch by the dates still lost 7 pictures in one of 15 runs. With its two ends read, none was lost in 15.
 - The archive took the last chunk that it was given for the newest of the live run, and any higher number in its catalogue for a sign of an old disk. Reading showed that late runs break both, so they count apart.
 
 ## What stays unknown
