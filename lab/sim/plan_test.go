@@ -8,7 +8,6 @@ import (
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/small"
-	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -32,22 +31,13 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			s := load(t, "just-enough")
 			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 110, 90, nil, false
 			s.Stream.SmallMbps, s.Crowds = crowd.Small.InMbps(), crowdsOf(crowd, s.Crowds[0])
-			if crowd.Phones == 1 { // they bring no room, so the crowd settles only as those who came first leave
-				s.Churn.PerMin, s.Churn.During = 4, scenario.Range{20, 75}
-			}
 			crowd.OriginUpload = rateOf(s.Origin.UploadMbps)
 			plan, err := crowd.Plan(rateOf(s.Stream.Mbps))
 			if err != nil {
 				t.Fatal(err)
 			}
 			wrong := compareWithPlan(t, s, crowd.Viewers, plan)
-			if crowd.Phones == 1 {
-				for tries := 1; wrong == nil && tries < 20; tries++ { // about half of all seeds agree with the plan
-					s.Seed++
-					wrong = compareWithPlan(t, s, crowd.Viewers, plan)
-				}
-				knownbug.Open(t, "If a crowd brings almost no upload of its own, fewer may get a picture than umbra plan says.", wrong)
-			} else if wrong != nil {
+			if wrong != nil {
 				t.Error(wrong)
 			}
 		})

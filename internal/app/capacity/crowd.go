@@ -68,10 +68,8 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 	if p.ServersForPicture > 0 {
 		p.Text += fmt.Sprintf(" A small picture for everybody takes %s.", moreServers(p.ServersForPicture, c.ServerUpload))
 	}
-	hostsAlone := c
-	hostsAlone.Viewers = 0
-	if p.Small > 0 && !now.enough() && now.smallSlots-hostsAlone.outcomeAt(stream).smallSlots < float64(c.Viewers) {
-		p.Text += " This crowd brings almost no upload of its own, so far fewer may get the small picture: those who come first keep the full one."
+	if later := int(now.litLater - now.lit); later > 0 {
+		p.Text += fmt.Sprintf(" Those who come first keep the full picture. As they leave, up to %s more get the small one.", about(later))
 	}
 	return p, nil
 }

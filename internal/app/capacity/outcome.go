@@ -10,6 +10,8 @@ const (
 	// usableBesideSmall takes the place of usable for the full picture's slots, if there is a small one. They then reach viewers through a
 	// waitlist, and some stand empty meanwhile. journal/small-picture-plan.md has the runs that it comes from.
 	usableBesideSmall = 0.85
+	// keptByFirst is the share of the origin's and the servers' full slots that go to those who come first, before the origin can see a shortage coming.
+	keptByFirst = 0.83
 	// slowestLine is the least download of a slow line, as on a crowded mast.
 	slowestLine = 600 * unit.Kbps
 	// fastestSlowLine is the most.
@@ -23,8 +25,8 @@ type outcome struct {
 	room
 	// If there is a small picture, lit have either picture, and unlit have none for lack of upload.
 	lit, unlit float64
-	// smallSlots are those that all the upload would make.
-	smallSlots float64
+	// litLater have one once those who came first have left.
+	litLater float64
 }
 
 // class is viewers who can reach the same relays.
@@ -36,7 +38,8 @@ func (c Crowd) ableTo(rate unit.Rate, of class) float64 {
 	return of.computers + of.phones*(1-c.SlowLines*tooSlow)
 }
 
-// outcomeAt shares the upload out as the tree does: first the small picture for everybody, and then the full one for as many as the rest allows.
+// outcomeAt shares the upload out as the tree does. Those who come first keep the full picture, because nobody is moved down.
+// Then comes the small picture for everybody, and then the full one for as many as the rest allows.
 func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 	r := rates{full: stream}
 	r.small, _ = small.RateFor(c.Small, stream, c.OriginUpload) // zero says enough
@@ -46,21 +49,27 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 	strict := class{computers * c.Symmetric, phones * c.SymmetricPhones}
 	others := class{computers - strict.computers, phones - strict.phones}
 
-	used := usable
+	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
+	used, first := usable, 0.0
 	if r.small != 0 {
-		used, o.smallSlots = usableBesideSmall, all.onlySmall
-		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall)
-		litOthers := min(c.ableTo(r.small, others), usable*all.onlySmall-litStrict)
+		used, first = usableBesideSmall, min(wideStrict+wideOthers, keptByFirst*c.hostsSupply(r).full)
+		light := func(slots float64) (litStrict, litOthers float64) {
+			litStrict = min(c.ableTo(r.small, strict), usable*open.onlySmall, slots)
+			return litStrict, min(c.ableTo(r.small, others), slots-litStrict)
+		}
+		litStrict, litOthers := light(usable * all.onlySmall)
+		o.litLater = litStrict + litOthers
+		litStrict, litOthers = light(first + usable*max(0, all.onlySmall-first*r.smallPerFull()))
 		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
 		forStrict := min(litStrict*(1+tuning.Default.StrictSpare), open.onlySmall) // their spare slots can be nowhere else
 		open.full = r.fullBeside(forStrict, open)
 		all.full = r.fullBeside(forStrict+litOthers*(1+tuning.Default.SmallSpare), all)
 	}
-	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
 	o.room = room{places: used * all.full, wanted: wideStrict + wideOthers}
 	if used*open.full < wideStrict {
 		o.places = min(o.places, wideOthers+used*open.full)
 	}
+	o.places = max(o.places, first)
 	return o
 }
 
