@@ -265,6 +265,12 @@ func (b browser) Knocked(introducer netip.AddrPort, m *wire.Knock) {
 // port is the browser's outside its NAT. A simulated browser has one for all its connections.
 func (b browser) port() uint16 { return b.p.node.Status(b.p.now()).Addr.Port() }
 
+func (b browser) Abandon(program netip.AddrPort) {
+	if l := b.at(program); l != nil && !l.open() {
+		l.began -= 2 * openTimeout
+	}
+}
+
 func (b browser) ConnectedFor(peer netip.AddrPort) time.Duration {
 	if l := b.at(peer); l != nil && l.open() {
 		return b.p.host.now - l.opened

@@ -34,6 +34,8 @@ type Connector interface {
 	Knocked(introducer netip.AddrPort, m *wire.Knock)
 	// Signalled takes the answer of the browser that is known by this address.
 	Signalled(peer netip.AddrPort, s *wire.Session)
+	// Abandon gives up the connection to an open program, unless it has opened. The program is then spared the handshake.
+	Abandon(program netip.AddrPort)
 	// ConnectedFor returns how long datagrams have been able to go to an address.
 	ConnectedFor(peer netip.AddrPort) time.Duration
 }
@@ -52,6 +54,13 @@ func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
 	}
 	for _, i := range t.Rand.Perm(len(entries)) {
 		t.connector.Mention(entries[i])
+	}
+}
+
+// Abandon says that nothing which has been sent to an open program need arrive.
+func (t *Table) Abandon(program netip.AddrPort) {
+	if t.connector != nil {
+		t.connector.Abandon(program)
 	}
 }
 

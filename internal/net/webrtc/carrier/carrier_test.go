@@ -121,6 +121,14 @@ func TestOnlyTheNewestQuestionWaitsForTheLink(t *testing.T) {
 	r.expect("1: Ask 2", "got from 192.0.2.1:7400")
 }
 
+func TestOnlyALinkThatHasNotOpenedIsAbandoned(t *testing.T) {
+	r := connected(t)
+	r.ask(other, 2)
+	r.Abandon(program)
+	r.Abandon(other)
+	r.expect("2: dial 192.0.2.2:7400", "2: close")
+}
+
 func TestIdleLinkClosesAndALaneDoesNotReopenIt(t *testing.T) {
 	r := connected(t)
 	r.wait(idleTimeout + 1)

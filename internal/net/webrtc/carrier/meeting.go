@@ -107,6 +107,13 @@ func (c *Carrier) tell(l *link) {
 	}
 }
 
+// Abandon implements conn.Connector.
+func (c *Carrier) Abandon(program netip.AddrPort) {
+	if l := c.at(program); l != nil && l.toOpen && !l.open() {
+		c.close(l)
+	}
+}
+
 // ConnectedFor implements conn.Connector.
 func (c *Carrier) ConnectedFor(peer netip.AddrPort) time.Duration {
 	if l := c.at(peer); l != nil && l.open() {
