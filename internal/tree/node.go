@@ -55,7 +55,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
-	r.directory = building.NewDirectory(&n.Conns, cfg.Seed)
+	r.directory = building.NewDirectory(n, cfg.Seed)
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
 	n.Conns.SetCarrier(cfg.Carrier, cfg.Entries)
 }

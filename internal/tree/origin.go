@@ -153,6 +153,8 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 		o.notesDesk.Answer(now, &o.node, p.Addr, m, o.notes)
 	case *wire.Indoors:
 		o.directory.Receive(now, p.Addr, m)
+	case *wire.Roster:
+		o.desk.AnswerServer(now, p.Addr, m)
 	case *wire.LineClaim:
 		o.desk.AnswerClaim(now, p.Addr, m)
 	default:

@@ -16,6 +16,8 @@ const (
 	browserBytes = 1640
 	// browserBurst is the time whose handshakes may all come at once.
 	browserBurst = 500 * time.Millisecond
+	// leastBurst is how many may come at once however slow the line is, because a new relay's slots draw that many joiners to its introducer.
+	leastBurst = 8
 	// maxRefused bounds the callers that are counted as unanswered.
 	maxRefused = 1 << 16
 )
@@ -34,7 +36,8 @@ type Browsers struct {
 // Admits counts one handshake, if it fits both the upload that handshakes may use and a computer with so many cores.
 func (b *Browsers) Admits(now unit.Instant, from netip.AddrPort, upload unit.Rate, cores int) bool {
 	most := unit.RateOf(BrowsersOn(cores)*browserBytes, time.Second)
-	if upload > 0 && b.sent.Take(now, min(upload, most), browserBytes, browserBurst) {
+	rate := min(upload, most)
+	if rate > 0 && b.sent.Take(now, rate, browserBytes, max(browserBurst, rate.Time(leastBurst*browserBytes))) {
 		return true
 	}
 	b.sweep(now)

@@ -113,6 +113,7 @@ func (d *Desk) chargeJoiners(now unit.Instant, bytes int) {
 // Round tells the subtree how many permits this desk wants, and how many joiners it can take.
 func (d *Desk) Round(now unit.Instant) {
 	d.chargeLanes(now)
+	d.Subtree.Pool.RoomiestFirst = d.Node.Small() && d.Node.Position.Audience > tuning.StandbyCrowd
 	d.joiners.forget(now)
 	d.needs.forget(now)
 	d.least.forget(now)
@@ -209,7 +210,7 @@ type question struct {
 	emptyHanded bool // the desk has looked for a permit, and has none
 }
 
-// refer names other entry peers. An asker that has offers gets one, to learn its NAT from and to ask next.
+// refer names the asker's servers, or else other entry peers. An asker that has offers gets one, to learn its NAT from and to ask next.
 func (q *question) refer(w *wire.Welcome) {
 	count := 1
 	switch {
@@ -221,6 +222,7 @@ func (q *question) refer(w *wire.Welcome) {
 		count = 2
 		q.referred++
 	}
+	w.Servers = q.Node.ServersFor(w.Observed)
 	w.Entries = q.Node.Entries.Draw(q.now, q.Node.Rand, count, w.Observed)
 	if !q.emptyHanded {
 		return
@@ -239,6 +241,9 @@ func (q *question) answer(w *wire.Welcome, repeats bool) {
 	switch q.ask.Purpose {
 	case wire.ToReattach:
 		w.Offers, w.Bulletin = q.forNeed(repeats), q.Node.Bulletins.Signed
+		if len(q.Node.Full().Serving) > 0 {
+			q.asked[q.class]++
+		}
 	case wire.ToHearNews:
 		w.Bulletin = q.Node.Bulletins.Signed
 	case wire.ToRestock:

@@ -13,6 +13,7 @@ import (
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
+	"umbra/internal/tree/roster"
 	"umbra/internal/tree/waitlist"
 	"umbra/internal/tuning"
 )
@@ -42,6 +43,8 @@ type Gate struct {
 	joinCounts  joinCounts
 	lines       lineHolders
 	heard       heard
+	servers     roster.Register
+	rosters     unit.Bucket      // the answers to them
 	retryRate   int              // Asks a second from the queue
 	waiting     waitlist.Figures // on the small picture
 	small       bool             // this is the small picture's gate

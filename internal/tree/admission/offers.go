@@ -71,10 +71,19 @@ func (q *question) forRelay(closed wire.ReachClasses) []wire.Offer {
 // forNeed names the origin itself if it can help, free slots, relays with emergency headroom, and last the places of leaves.
 func (q *question) forNeed(repeats bool) []wire.Offer {
 	var offers []wire.Offer
+	if q.Node.Small() && len(q.Node.Full().Serving) > 0 && !nat.NeedsOpen(&q.asker) { // the server's own room is for those who can reach no other
+		offers = q.forFirstPicture(0)
+		if len(offers) == firstPictureOffers {
+			return offers
+		}
+	}
 	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && len(q.Gate.needs) < maxNeeds/4 && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
 		offers = append(offers, self)
 	}
 	if !repeats {
+		offers = q.take(offers, 0, true)
+	}
+	if !repeats && q.Node.Small() && len(offers) < wire.MaxOffers-1 {
 		offers = q.take(offers, 0, true)
 	}
 	offers = q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return p.Room > 0 })

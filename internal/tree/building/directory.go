@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
 
@@ -32,7 +32,7 @@ const (
 // Directory tells the screens at one public address of each other, and passes their cards on. Every node that strangers can reach has one.
 // It only hints: a carrier puts strangers at one address, and only a local path proves that two screens share a building.
 type Directory struct {
-	conns  *conn.Table
+	node   *local.Node
 	secret [32]byte
 	rand   *rand.Rand
 
@@ -60,9 +60,9 @@ type listing struct {
 	proven     bool // it has shown that it receives at the address
 }
 
-// NewDirectory returns a directory that sends by way of conns.
-func NewDirectory(conns *conn.Table, seed [32]byte) Directory {
-	return Directory{conns: conns, secret: derive(seed, "passes"), rand: randomFrom(seed, "directory")}
+// NewDirectory returns the directory of a node.
+func NewDirectory(node *local.Node, seed [32]byte) Directory {
+	return Directory{node: node, secret: derive(seed, "passes"), rand: randomFrom(seed, "directory")}
 }
 
 func derive(seed [32]byte, purpose string) [32]byte {
@@ -98,7 +98,7 @@ func (d *Directory) onVisit(now unit.Instant, from netip.AddrPort, m *wire.Visit
 	if d.budget.Backlog(now) >= directoryBurst {
 		return
 	}
-	answer := &wire.Doors{Nonce: m.Nonce, Pass: d.passFor(from), Observed: from}
+	answer := &wire.Doors{Nonce: m.Nonce, Pass: d.passFor(from), Observed: from, Servers: d.node.ServersFor(from)}
 	if wire.ScopeOf(from.Addr()) == wire.Public {
 		a := d.at(now, from)
 		a.miss(now, m.Lost)
@@ -247,7 +247,7 @@ func (d *Directory) onRing(now unit.Instant, from netip.AddrPort, m *wire.Ring) 
 // callPhone tells one of the phones that came before any computer that it can now be fed.
 func (d *Directory) callPhone(now unit.Instant, a *address) {
 	i := slices.IndexFunc(a.listings, func(l listing) bool {
-		return l.Head.Merit&wire.FeedsIndoors == 0 && l.calledAt == 0 && now.Sub(l.at) > tuning.PresentFor && d.conns.MayContact(l.via)
+		return l.Head.Merit&wire.FeedsIndoors == 0 && l.calledAt == 0 && now.Sub(l.at) > tuning.PresentFor && d.node.Conns.MayContact(l.via)
 	})
 	if i >= 0 {
 		d.callBack(now, &a.listings[i])
@@ -256,13 +256,13 @@ func (d *Directory) callPhone(now unit.Instant, a *address) {
 
 // callBack has an absent screen's introducer ask it for a visit.
 func (d *Directory) callBack(now unit.Instant, l *listing) {
-	if now.Sub(l.at) <= tuning.PresentFor || now.Sub(l.calledAt) < tuning.RingEvery || !d.conns.MayContact(l.via) {
+	if now.Sub(l.at) <= tuning.PresentFor || now.Sub(l.calledAt) < tuning.RingEvery || !d.node.Conns.MayContact(l.via) {
 		return
 	}
 	l.calledAt = now
 	call := &wire.Introduce{Target: l.ID, Nonce: callBackNonce}
-	if d.conns.Introduces(l.via, call) {
-		d.conns.Receive(now, &wire.Packet{Addr: l.via, Msg: call})
+	if d.node.Conns.Introduces(l.via, call) {
+		d.node.Conns.Receive(now, &wire.Packet{Addr: l.via, Msg: call})
 	} else {
 		d.send(now, l.via, call)
 	}
@@ -272,8 +272,8 @@ func (d *Directory) callBack(now unit.Instant, l *listing) {
 const callBackNonce = 1
 
 func (d *Directory) send(now unit.Instant, to netip.AddrPort, m wire.Message) {
-	rate := max(d.conns.Uplink.Capacity().Times(tuning.DirectoryShare), leastDirectoryRate)
+	rate := max(d.node.Conns.Uplink.Capacity().Times(tuning.DirectoryShare), leastDirectoryRate)
 	if d.budget.Take(now, rate, wire.SizeOf(m), directoryBurst) {
-		d.conns.SendPlain(now, to, m)
+		d.node.Conns.SendPlain(now, to, m)
 	}
 }

@@ -22,7 +22,7 @@ func newDirectoryRig(upload unit.Rate) *directoryRig {
 	r := &directoryRig{now: start}
 	n := newNode(id(1000), &r.out)
 	n.Uplink.Declare(upload)
-	r.Directory = NewDirectory(&n.Conns, [32]byte{1})
+	r.Directory = NewDirectory(n, [32]byte{1})
 	return r
 }
 

@@ -132,6 +132,7 @@ func (s *Screen) onDoors(now unit.Instant, from netip.AddrPort, m *wire.Doors) {
 	if !current {
 		return
 	}
+	s.node.TakeServers(m.Servers)
 	s.hearOfCrowding(now, m)
 	s.search.doors, s.search.apart = m.Doors, m.Apart
 	if s.search.heard == 0 {
@@ -181,6 +182,7 @@ func (s *Screen) look(now unit.Instant) {
 		s.visits.learn(self.Other.Addr.Addr())
 	}
 	s.visits.learn(self.Addr.Addr())
+	s.visits.follow(s.node.OwnServers())
 	if s.node.Twin == nil {
 		s.feeds[chunk.Small] = feed{}
 	}

@@ -2,7 +2,6 @@ package building
 
 import (
 	"cmp"
-	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,20 +10,22 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/roster"
 	"umbra/internal/tuning"
 )
 
 // maxDirectories bounds the entry peers that a screen tries before the origin.
 const maxDirectories = 6
 
-// visits is a screen's dealings with its directory. All screens at one address rank the link's entry peers alike,
-// with the origin last, and use the first that answers.
+// visits is a screen's dealings with its directory. All screens at one address have the same order, and use
+// the first that answers: the servers that are assigned to the address, then the link's entry peers, and last the origin.
 type visits struct {
-	s       *Screen
-	entries []netip.AddrPort
-	hosts   [2]netip.Addr // the screen's public addresses, in IPv4 and in IPv6
-	ranked  []directory
-	reach   int // each visit goes to this many of them
+	s        *Screen
+	entries  []netip.AddrPort
+	assigned []netip.AddrPort
+	hosts    [2]netip.Addr // the screen's public addresses, in IPv4 and in IPv6
+	ranked   []directory
+	reach    int // each visit goes to this many of them
 	// private says that the screen reaches the broadcast without a public address. It then has no line to spare.
 	private bool
 
@@ -72,6 +73,19 @@ func (v *visits) learn(own netip.Addr) {
 	}
 }
 
+// follow takes the servers that are assigned to the screen's address.
+func (v *visits) follow(assigned []netip.AddrPort) {
+	if !slices.Equal(assigned, v.assigned) {
+		v.assigned = assigned
+		v.rank()
+	}
+}
+
+// atServer reports whether the current directory is any but the origin.
+func (v *visits) atServer() bool {
+	return slices.Contains(v.assigned, v.current().addr) || slices.Contains(v.entries, v.current().addr)
+}
+
 // rank orders the directories. IPv4 comes first, so that screens with both families meet those with one.
 func (v *visits) rank() {
 	conns := &v.s.node.Conns
@@ -79,7 +93,10 @@ func (v *visits) rank() {
 	for family, host := range v.hosts {
 		unfit := func(a netip.AddrPort) bool { return familyOf(a.Addr()) != family || !wire.Public.Allows(a) }
 		entries := slices.DeleteFunc(slices.Clone(v.entries), unfit)
-		slices.SortFunc(entries, func(a, b netip.AddrPort) int { return cmp.Compare(affinity(host, a), affinity(host, b)) })
+		roster.Rank(host, entries)
+		if family == 0 {
+			entries = slices.Concat(v.assigned, slices.DeleteFunc(entries, func(a netip.AddrPort) bool { return slices.Contains(v.assigned, a) }))
+		}
 		families[family] = append(entries[:min(len(entries), maxDirectories)], slices.DeleteFunc(slices.Clone(conns.Origins), unfit)...)
 	}
 	order := families[0]
@@ -94,19 +111,6 @@ func (v *visits) rank() {
 		v.ranked[i].addr = addr
 	}
 	v.reach, v.misses, v.sentAt, v.answeredAt = 1, 0, 0, 0
-}
-
-// affinity is the weight of rendezvous hashing, so a server that comes or goes moves only its own addresses.
-func affinity(host netip.Addr, entry netip.AddrPort) uint64 {
-	const golden = 0x9e3779b97f4a7c15
-	sum := uint64(entry.Port())
-	for _, addr := range [...][16]byte{host.As16(), entry.Addr().As16(), {}} {
-		for half := range slices.Chunk(addr[:], 8) {
-			sum = (sum ^ binary.BigEndian.Uint64(half)) * golden
-			sum ^= sum >> 32
-		}
-	}
-	return sum
 }
 
 // possible reports whether the screen has a directory, or may have once it knows its address.
@@ -132,6 +136,9 @@ func (v *visits) answerTime(now unit.Instant) time.Duration {
 	asked := v.answeredAt == 0 && len(v.ranked) == 1 // the only directory has just told the screen its address
 	if v.s.browser && v.misses <= len(v.ranked) && (v.misses > 1 || !v.present(now) && !asked) {
 		wait += tuning.ProgramSetup
+		if len(v.assigned) > 0 { // it has just been heard of, so it is more likely far away than dead
+			wait += tuning.ProgramSetup
+		}
 	}
 	return max(wait, min(2*v.took, tuning.ListEvery))
 }
@@ -144,8 +151,8 @@ func (v *visits) present(now unit.Instant) bool {
 // crowdPause spreads the visits that every screen of the audience makes, so that their number in a second is bounded.
 func (v *visits) crowdPause() time.Duration {
 	servers := 1
-	if slices.Contains(v.entries, v.current().addr) {
-		servers = len(v.entries)
+	if v.atServer() {
+		servers = max(len(v.entries), len(v.assigned))
 	}
 	return local.ClaimEvery(v.s.node.Position.Audience / uint32(servers))
 }
@@ -174,7 +181,7 @@ func (v *visits) due(now unit.Instant) unit.Instant {
 		return unit.Never
 	case v.misses > 0:
 		wait = min(v.crowdPause()<<min(max(0, v.misses-2*visitsBeforeGoing), 8), max(v.crowdPause(), tuning.LoneVisitEvery))
-	case news && v.present(now) && slices.Contains(v.entries, v.current().addr):
+	case news && v.present(now) && v.atServer():
 		wait = tuning.ListEvery
 	case news && (s.places > 0 || v.present(now)):
 		wait = min(wait, v.crowdPause())

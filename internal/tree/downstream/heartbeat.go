@@ -13,6 +13,10 @@ import (
 // mostLooks bounds the siblings that are searched for a leaf's heartbeat, because a server may have thousands of leaves.
 const mostLooks = 64
 
+// orphansPerSlot bounds a server's children for each free slot of a peer that it names to its leaves as a fallback.
+// If the server failed, they would all dial that peer at once. They can ask other servers instead.
+const orphansPerSlot = 16
+
 // quickUplink, times the full picture's rate, sends a slice so fast that a child can judge its own downlink by it.
 const quickUplink = 1.5
 
@@ -45,6 +49,9 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		m.Fallbacks, m.Ticket = st.around(now, ch)[1:], st.children.ticketFor(now, ch)
 	} else {
 		m.Fallbacks = p.Outside.Sample(st.node.Rand, wire.MaxFallbacks)
+	}
+	if st.node.Twin != nil && st.children.Len() > mostLooks && ch.rank.Size <= 1 && len(st.node.Full().Serving) > 1 {
+		m.Fallbacks = slices.DeleteFunc(m.Fallbacks, func(o wire.Offer) bool { return int(o.Room)*orphansPerSlot < st.children.Len() })
 	}
 	if ch.rank.Slots > 0 || ch.rank.Size > 1 || ch.summary == nil || p.Scarce&nat.ServedBy(new(st.node.Conns.NAT.Self())) != 0 {
 		m.Outside = st.around(now, ch)

@@ -41,6 +41,9 @@ func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, m *wire.Attac
 	if m.Rank.Size <= 1 && (m.Intent != wire.Join || m.Permit != wire.Permit{}) {
 		offers = st.TakePermit(now, []wire.Offer{{Contact: wire.Contact{ID: st.node.ID}}}, w)[1:]
 	}
+	if len(offers) > 0 && st.node.Small() && st.node.Position.Audience > tuning.LargeCrowd { // the highest places are long gone
+		return offers
+	}
 	for _, o := range st.suggest(&m.Rank, asker, nil) {
 		if len(offers) < wire.MaxOffers && m.Intent != wire.Join && !permit.Lists(offers, o.ID) {
 			offers = append(offers, o)

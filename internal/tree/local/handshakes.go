@@ -24,6 +24,8 @@ func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
 	}
 	rate := upload.Times(handshakeShare)
 	switch {
+	case n.Position.IsRoot() && n.Twin != nil && n.Crowd() > tuning.MostCallers: // such a crowd has servers to ask
+		rate = 0
 	case n.Uplink.Reduced():
 		rate = min(rate, spare)
 	case n.Uplink.Starved:

@@ -4,6 +4,7 @@ package local
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -31,8 +32,11 @@ type Node struct {
 
 	// Twin is the process's node in the other picture's tree, or nil.
 	Twin *Node
-	// Named says that the node is a server which the link names.
+	// Named says that the node is a server which viewers know by its address: from the roster, or else from the link.
 	Named bool
+	// Serving are the servers that viewers are assigned to. Only a server's full node knows them.
+	Serving    []wire.Server
+	ownServers []netip.AddrPort
 	// Retiring says that a small node takes no more children, and will leave its tree once it has none.
 	Retiring  bool
 	allotment allotment

@@ -25,9 +25,15 @@ const handful = tuning.ProbedSlots / 2
 // backstopsPerUse is about how many backstops are handed out for each that takes a slot. The others are not counted as gone.
 const backstopsPerUse = 3
 
+// mostOverbooked is how many permits a desk draws by lot for one slot, if it has no others. Many go unused, and a chance is better than a referral.
+const mostOverbooked = 3
+
 // Pool holds the permits that have reached a node, one batch for each relay. Each permit is passed to the parent or
 // handed to a joiner, and not both. The pool remembers those that it has passed on, for viewers that come before joiners.
 type Pool struct {
+	// RoomiestFirst passes on the largest and newest batches, and not the highest. A last slot high in the tree mostly goes to a climber before a joiner gets there.
+	RoomiestFirst bool
+
 	batches  []batch // highest in the tree first
 	suspects []suspect
 }
@@ -163,8 +169,8 @@ func (p *Pool) Doubted(class wire.ReachClass) (slots int) {
 // fit in room bytes, and one batch in any case. It also withdraws the batches that are used up.
 func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offers []wire.Offer) {
 	idle := true
-	for i := range p.batches {
-		b, most := &p.batches[i], 0
+	for _, b := range p.unpassed() {
+		most := 0
 		for class := range b.serves.All {
 			most = max(most, wanted[class])
 		}
@@ -172,7 +178,7 @@ func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offer
 			most = max(most, 1)
 		}
 		count := min(b.own(), max(most, min(most, 1)*handful))
-		if withdrawn := b.listedAbove && b.own() == 0; b.passed > 0 || b.borrowed || count == 0 && !withdrawn {
+		if withdrawn := b.listedAbove && b.own() == 0; count == 0 && !withdrawn {
 			continue
 		}
 		o := b.aged(now)
@@ -185,6 +191,29 @@ func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offer
 		}
 	}
 	return offers
+}
+
+// unpassed returns the batches that could go to the parent, the best first.
+func (p *Pool) unpassed() (list []*batch) {
+	for i := range p.batches {
+		if b := &p.batches[i]; b.passed == 0 && !b.borrowed {
+			list = append(list, b)
+		}
+	}
+	if p.RoomiestFirst {
+		slices.SortStableFunc(list, func(a, b *batch) int {
+			return cmp.Or(cmp.Compare(b.worth(), a.worth()), cmp.Compare(b.issued, a.issued))
+		})
+	}
+	return list
+}
+
+// worth is how many joiners the parent could place, or keep from a full relay, by hearing of the batch.
+func (b *batch) worth() int {
+	if b.listedAbove && b.own() == 0 {
+		return 2
+	}
+	return min(b.own(), handful)
 }
 
 // Want says which permit to hand out.
@@ -218,12 +247,19 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 		if w.First {
 			left = int(b.Free) - int(b.given)
 		}
-		if left <= 0 || w.Batch && (b.passed > 0 && !w.First || b.borrowed) || b.serves&w.Closed != 0 {
+		spent := left <= 0
+		if spent && !(w.First && w.Lot != nil && !w.Batch && int(b.given) < mostOverbooked*int(b.Free)) || w.Batch && (b.passed > 0 && !w.First || b.borrowed) || b.serves&w.Closed != 0 {
 			continue
 		}
 		cost := bits.OnesCount8(uint8(b.serves&w.Spared)) << 16
 		if b.doubted {
 			cost += 1 << 20
+		}
+		if spent {
+			cost, left = cost+1<<19, 1
+		}
+		if w.Lot != nil && b.Via.IsValid() && b.Via != w.Via && slices.ContainsFunc(w.Except, func(o wire.Offer) bool { return o.Via == b.Via }) {
+			cost++ // one failed introducer would spoil both
 		}
 		if w.Evenly && w.Lot == nil {
 			cost -= left
@@ -264,7 +300,7 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	if w.Batch && w.First { // both desks hand it out
 		o := best.aged(now)
 		o.Free = min((best.Free-best.given+1)/2, handful)
-		best.given += o.Free
+		best.given += o.Free / 2
 		return o, true
 	}
 	if w.Batch {

@@ -33,7 +33,11 @@ type asker struct {
 	origin, entry turn
 	entries       []netip.AddrPort // the next to ask first
 	repeated      netip.AddrPort   // the last one that was given a second chance
-	referrals     int              // followed since the last question was wanted
+	entryIsNext   bool             // the first of them comes before the viewer's own servers
+	askingSince   unit.Instant     // zero while no question is wanted
+	serverTurn    int
+	unanswered    int // questions to either, since one last answered
+	referrals     int // followed since the last question was wanted
 	// The rescue that began at rescueOf may next ask at rescueAt.
 	rescueOf, rescueAt unit.Instant
 	urgent             bool
@@ -67,7 +71,8 @@ type asker struct {
 	answered, queued bool
 	rtt, wait        time.Duration
 	ticket           wire.Ticket
-	partners         []wire.Offer // to measure against while there is no parent
+	introducers      []netip.AddrPort // open peers that a server has named
+	partners         []wire.Offer     // to measure against while there is no parent
 }
 
 // turn is when the origin, or the next entry peer, is asked.
@@ -88,7 +93,8 @@ type question struct {
 	at       unit.Instant
 	to       netip.AddrPort
 	purpose  wire.Purpose
-	reach    wire.Reach // of the joiners that a restock is for
+	reach    wire.Reach  // of the joiners that a restock is for
+	vacates  identity.ID // the parent that has invited the node to move, if that is why it asks
 	toOrigin bool
 	target   int
 	shown    *chunk.Proof // to the origin
@@ -209,8 +215,15 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	if len(a.entries) == 0 {
 		a.entry.due = 0
 	} else if a.entry.due != 0 && now >= a.entry.due {
+		// One silent server suggests that several have failed, and a joiner has no time to wait for each.
+		if !a.answered && a.unanswered > 0 && a.unanswered < len(a.entries)-1 && !n.Small() {
+			a.askEntry(now, purpose)
+		}
 		a.entry.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.entry.backoff.Next(n.Rand, tuning.FirstRetry, a.patientRetry(now, tuning.FirstRetry)))
-		a.send(now, question{to: a.nextEntry(), purpose: purpose})
+		a.askEntry(now, purpose)
+	}
+	if a.origin.due != 0 && now >= a.origin.due && a.sparesOrigin() {
+		a.origin.due = 0
 	}
 	if a.origin.due != 0 && now >= a.origin.due && !a.spread && a.leavesItToEntries() {
 		at := now.Add(min(a.crowdDelay()/time.Duration(max(1, a.u.down.Subtree.Totals().Size)), tuning.LastRetry))
@@ -234,6 +247,12 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 // With a small picture the origin keeps no queue that matters, so entry peers have all that a viewer needs.
 func (a *asker) leavesItToEntries() bool {
 	return len(a.entries) > 0 && a.u.HearsOfSmall() && a.u.node.Position.Depth() != 1
+}
+
+func (a *asker) askEntry(now unit.Instant, purpose wire.Purpose) {
+	a.askingSince = cmp.Or(a.askingSince, now)
+	a.send(now, question{to: a.nextToAsk(now), purpose: purpose})
+	a.unanswered++
 }
 
 // nextEntry returns the entry peer whose turn it is, and puts it last.
@@ -270,7 +289,9 @@ func (a *asker) followTwin(full *asker) {
 			a.entries = append(a.entries, entry)
 		}
 	}
-	a.putFirstIfValid(full.smallAt)
+	if full.askingSince != 0 || len(full.u.node.OwnServers()) == 0 {
+		a.putFirstIfValid(full.smallAt)
+	}
 }
 
 func (a *asker) putFirstIfValid(entry netip.AddrPort) {
@@ -365,11 +386,18 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	}
 	if !a.answered {
 		n.ServersSilent = q.toOrigin && len(u.supply.named) > 0 && now.Sub(q.at) < time.Second
+		a.abandonOthers(len(m.Servers) > 0)
 	}
 	// An answer that took over a second was held up, as by an origin that was frozen, and says nothing of the path.
 	a.answered, a.rtt = true, min(max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4), time.Second)
 	compared := a.observe(now, q, m.Observed)
-	named := a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
+	named := a.takeServers(q.to, m)
+	if !named {
+		named = a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
+	}
+	if !q.toOrigin {
+		a.unanswered = 0
+	}
 	if n.Rate == 0 || m.Rate != 0 && q.toOrigin && u.detached() { // it has no slices to learn of a change from
 		n.Rate = m.Rate
 	}
@@ -399,6 +427,8 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		}
 	}
 	switch purpose, wanted := a.purpose(); {
+	case !q.vacates.IsZero() && q.vacates == u.Parent() && !wanted:
+		u.finder.vacate(now, m.Offers)
 	case q.purpose != purpose || !wanted:
 	case m.Verdict == wire.Admitted && len(m.Offers) > 0:
 		a.queued, a.origin.due, a.entry, a.referredBy = false, 0, turn{}, netip.AddrPort{}
@@ -422,7 +452,9 @@ func (a *asker) sentToSmall(now unit.Instant, q question, m *wire.Welcome) {
 	a.queued, a.partners, a.ticket, a.u.player.Waiting = true, m.Offers, cmp.Or(m.Ticket, a.ticket), playout.Queued
 	a.origin = turn{notBefore: now.Add(tuning.EntriesFirst)}
 	a.entry = a.origin
-	if !q.toOrigin {
+	if servers := a.u.node.OwnServers(); len(servers) > 0 { // the first is its directory, so it has a connection there too
+		a.partners = append([]wire.Offer{openAt(servers[0])}, a.partners...)
+	} else if !q.toOrigin {
 		a.putFirst(q.to)
 	}
 	a.u.assistant.keep(now)
@@ -499,7 +531,7 @@ func (a *asker) learnEntries(now unit.Instant, named []netip.AddrPort, forOthers
 
 func (a *asker) putFirst(entry netip.AddrPort) {
 	a.entries = slices.Insert(slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == entry }), 0, entry)
-	a.entries = a.entries[:min(len(a.entries), maxEntries)]
+	a.entries, a.entryIsNext = a.entries[:min(len(a.entries), maxEntries)], true
 }
 
 // observe takes the node's address as an answer gives it, and reports whether two peers have now seen it, which shows its NAT.
@@ -549,6 +581,10 @@ func (a *asker) round(now unit.Instant) {
 		a.skipQueue(now)
 	}
 	a.hurry(now)
+	a.u.enlist(now)
+	if _, wanted := a.purpose(); !wanted || a.u.standing.quiet(now) {
+		a.askingSince, a.entryIsNext = 0, false
+	}
 	if main, other := n.Conns.NAT.Doubted(); main || other {
 		a.checkAddress(now)
 	}

@@ -94,8 +94,14 @@ func (s *standby) keep(now unit.Instant) {
 	}
 	candidates, pause := maxStandbyCandidates, tuning.FirstSearchPause
 	if s.mostlyRefused() {
+		if u.node.Small() && u.down.Children.Len() == 0 && len(u.node.OwnServers()) > 0 {
+			return // it has the time to ask them
+		}
 		size := time.Duration(max(1, u.down.Subtree.Totals().Size))
 		candidates, pause = 1, tuning.LeafStandbyPause/size/size
+		if len(u.node.OwnServers()) > 0 {
+			pause *= size
+		}
 	}
 	s.begin(now, wire.Standby)
 	for _, o := range u.parent.fallbacks.Best() {
@@ -187,6 +193,10 @@ func (a *assistant) keep(now unit.Instant) {
 			near = append(near, o)
 		}
 	}
+	for _, addr := range u.asker.introducers {
+		near = append(near, openAt(addr))
+	}
+	u.asker.introducers = nil
 	a.consider(append(near, theirs...)...)
 }
 

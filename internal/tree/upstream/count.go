@@ -172,6 +172,9 @@ func (c *counter) pause() time.Duration {
 	if c.retry > 0 || c.waitingSince != 0 {
 		return max(tuning.QueueReport, c.retry/(tuning.MostQueueRetry/tuning.LongQueueReport))
 	}
+	if c.u.asker.sparesOrigin() { // nearly all have another parent by then
+		return max(playout.MaxLag, census.CrowdPause(c.u.node.Position.Audience))
+	}
 	audience := c.u.node.Position.Audience
 	if audience > 0 && c.relay.HoldsNew() { // a small crowd can afford to be counted without delay
 		return min(census.CrowdPause(audience), max(tuning.ReportGap, time.Duration(audience)*time.Second/tuning.CrowdRate))

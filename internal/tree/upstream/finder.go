@@ -27,6 +27,8 @@ type finder struct {
 	urgedAt    unit.Instant // when it last said so
 	outpaced   bool         // in this search, a peer has had slices that this node lacks
 	roomAt     unit.Instant // when the node next offers to make room
+	vacateAt   unit.Instant // when it may next ask for a place to that end
+	sheltered  bool         // the parent took the node in when it had to move
 	restUntil  unit.Instant // the node does not climb before this
 	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
 	vainUntil  unit.Instant // each request that was in vain puts this off by vainEvery
@@ -91,6 +93,9 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 		f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
 	}
 	f.consider(m.Offers...)
+	if !mustGo {
+		f.askToVacate(now)
+	}
 }
 
 // onAdvice passes on news of a better place, or climbs to it if the news is for this node.
@@ -110,6 +115,9 @@ func (f *finder) onAdvice(now unit.Instant, l *link, m *wire.Advice) {
 // makeRoom moves to a free slot nearby that no scarce class can use, if such a class could use the node's own.
 func (f *finder) makeRoom(now unit.Instant) {
 	u, n, scarce := f.u, f.u.node, f.u.node.Position.Scarce
+	if f.sheltered && u.parent.link != nil && f.mayClimb(now) && !u.monitor.late(now) {
+		f.askToVacate(now)
+	}
 	if n.Small() { // those whom few relays can feed have no other picture to turn to
 		scarce &^= wire.OverIPv4.Set() | wire.OpenIPv4.Set()
 	}
@@ -200,7 +208,7 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 	if now >= f.retryAt {
 		f.tryFallbacks(now, cutOff)
 	}
-	if len(f.queue) == 0 && !f.hasAsked() || f.intent == wire.Need || cutOff && u.node.Position.Short != 0 && u.standby.link == nil {
+	if len(f.queue) == 0 && !f.hasAsked() || f.intent == wire.Need || cutOff && (u.node.Position.Short != 0 || len(u.node.OwnServers()) > 0) && u.standby.link == nil {
 		u.asker.askForRescue(now, f.began, cutOff)
 	}
 	return min(f.retryAt, now.Add(tuning.QuickRound))
@@ -344,6 +352,7 @@ func (f *finder) adopt(now unit.Instant, l *link) {
 	if trouble != healthy || f.urgent {
 		n.Position.CalmUntil = now.Add(tuning.CalmFor)
 	}
+	f.sheltered = f.intent >= wire.Rescue
 	f.forget(l)
 	u.standby.release(l)
 	old := u.parent.replace(l)

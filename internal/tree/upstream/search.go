@@ -75,6 +75,9 @@ func (s *search) end(now unit.Instant) {
 func (s *search) clearQueue() { s.queue = s.queue[:0] }
 
 func (s *search) forget(l *link) {
+	if l.Dialling() && s.attemptOn(l) != nil {
+		s.u.abandonDial(&l.Peer.Contact)
+	}
 	s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.link == l })
 }
 
@@ -130,6 +133,7 @@ func (s *search) consider(offers ...wire.Offer) {
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
 		unwanted := o.ID == u.node.ID || u.indoors.bars(s) || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
+		unwanted = unwanted || (atOrigin || slices.Contains(u.node.Conns.Origins, o.Via)) && s.intent != wire.Climb && u.asker.sparesOrigin()
 		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
@@ -216,6 +220,12 @@ func (s *search) dialMore(now unit.Instant) {
 	room := 1
 	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need {
 		room = 2 * s.breadth()
+	}
+	if s.intent == wire.Join && s.u.node.Small() && s.u.node.Conns.NAT.Traits().Browser { // it has no picture, and each dial takes over a second
+		room++
+	}
+	if s.intent == wire.Join && s.u.asker.hurriedOnce {
+		room += 2
 	}
 	for _, a := range s.attempts {
 		if stalled := a.unanswered(now) || a.requests > 1 && a.granted == 0 || now >= s.hedgeAt(&a); !stalled {

@@ -15,10 +15,11 @@ const lookAroundEvery = time.Second
 
 // supply is how an entry peer gets what its own subtree lacks: permits, and other entry peers to refer joiners to.
 type supply struct {
-	named    []netip.AddrPort // the entry peers in the link
-	turn     int
-	lookedAt unit.Instant
-	parentAt unit.Instant // when the parent was last asked, which is limited if that is the origin
+	named      []netip.AddrPort // the entry peers in the link
+	enlistment enlistment
+	turn       int
+	lookedAt   unit.Instant
+	parentAt   unit.Instant // when the parent was last asked, which is limited if that is the origin
 }
 
 func (s *supply) addNamed(addrs []netip.AddrPort) {
@@ -49,14 +50,19 @@ func (u *Upstream) Restock(now unit.Instant, reach wire.Reach) {
 }
 
 // nextSupplier returns the next entry peer, or zero. Most of the small picture's have few permits, so there
-// the parent and the link's servers have their turns too.
+// the parent and the link's servers have their turns too. In a large crowd, the roster takes the place of both lists.
 func (u *Upstream) nextSupplier(now unit.Instant) netip.AddrPort {
 	s, parent, small := &u.supply, u.parent.link, u.node.Small()
 	s.turn++
+	serving := u.node.Full().Serving
 	switch {
 	case small && s.turn%2 == 1 && parent != nil && parent.Peer.Reach == wire.Open && (u.node.Position.Depth() > 1 || now.Sub(s.parentAt) >= tuning.QuickRound):
 		s.parentAt = now
 		return parent.Peer.Addr
+	case len(serving) > 1:
+		if to := serving[u.node.Rand.IntN(len(serving))].Addr(); to != u.node.Conns.NAT.Self().Addr {
+			return to
+		}
 	case small && s.turn%4 != 0 && len(s.named) > 0:
 		if to := s.named[u.node.Rand.IntN(len(s.named))]; to != u.node.Conns.NAT.Self().Addr {
 			return to

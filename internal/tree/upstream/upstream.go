@@ -178,6 +178,8 @@ func (u *Upstream) OnAnswer(now unit.Instant, m wire.Message) bool {
 		if u.Notes != nil {
 			u.Notes.Receive(now, m)
 		}
+	case *wire.Roster:
+		u.onRoster(now, m)
 	case *wire.LineVerdict:
 		u.sharing.onVerdict(now, m)
 	default:
