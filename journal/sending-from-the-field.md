@@ -1,0 +1,66 @@
+# Sending from the field
+
+## The problem
+
+With SRT, a drop of 4 s lost those seconds for good, and one of 8 s made ffmpeg exit. We wanted every frame in the archive exactly once,
+through drops, a change of address, and a kill of the sender or of either origin.
+
+## The two rules
+
+1. **The sender keeps a second until an origin says that it is archived or not wanted.** It asks about every second, sent live or not.
+   So the live stream needs no delivery guarantee, and an origin stores nothing about senders. A kill of an origin, a chunk over the budget and a slow line all needed no code of their own.
+2. **Every chunk from a sender is one of its seconds, or the start of one.** So equal names mean twins, and the longest has all the pictures.
+
+These designs were reasoned about, and not built:
+
+| Design | Why not |
+| --- | --- |
+| Send frames, and let each origin cut them | The origins cut differently after any stall, so the archive would need ranges of pictures in place of names. |
+| Pass on only whole seconds | It adds most of a second of lag, and gives the tree a burst each second. |
+| End the open chunk at a stall, as for other encoders | The rest of that second would need a name of its own. The origin holds the chunk open instead. |
+| TCP | The manual has operators open only the UDP port. |
+
+## What each part gains
+
+One origin, three keepers, one viewer and a stream of 1.9 Mbps ran as real processes. A small UDP proxy gave the sender's line a rate, a queue, a round trip and random loss each way.
+Each row is one run, on a 32-core machine with a load of 100 to 240.
+
+**Several connections.** The first version (6effbecd) had one QUIC connection. quic-go has only Reno, which slows down at every lost packet.
+Since c889bfe2 the sender doubles its connections while packets are lost, the line has no queue, and their windows add up to under four times the stream.
+
+| Line (10 Mbps unless stated) | One connection | As many as needed |
+| --- | --- | --- |
+| 50 ms, 1% loss | Lag 1.1 s | Lag 1.0 s, with 8 |
+| 100 ms, 2% loss | Never keeps up: the lag passes 5 s within 11 s | Lag 1.1 s, with 16 |
+| 250 ms, 5% loss | Not run | Lag 1.5 to 2.2 s, with 16 |
+| 3 Mbps, 80 ms, no loss | Lag 1.1 s | The same, and it stays with 1 |
+
+The cost is that on a lossy line the sender takes up to 16 shares of it. It sends no more than the stream, except while it catches up.
+
+**Dialling again.** We had expected QUIC to ride out a short drop. But it doubles its wait at each try. With redialling switched off, a drop of 4 s at 50 ms
+kept the sender offline for 7 s, and the viewer got a gap. With it, the sender was offline for 4 s, and there was none.
+
+**Late seconds wait for the live stream's lag.** We had expected this to matter behind a modem with a long queue. At 4 Mbps with a queue of 3 s, while 20 s were delivered late,
+the viewer's lag was 1.4 s without the wait and 1.3 s with it. Delivery took 22 s and 23 s. So QUIC's stream priorities do nearly all of the work on one connection.
+The wait stays because priorities do not reach across the connections to two origins. That case was not measured by itself.
+
+**Repeated drops of 4 s,** one every 18.1 s, so that they fall at all points of a second:
+
+| Line | Drops | Drops that cost the viewer a chunk |
+| --- | --- | --- |
+| 8 Mbps, 50 ms, 0.5% loss | 8 | 0 |
+| 3 Mbps, 100 ms | 8 | 1, the last, which cost six. The origin lets a backlog out at 1.1 times the rate, so the lag had built up. |
+| 8 Mbps, 100 ms, 2% loss | 8 | 2 |
+| The same, at d14368fb | 24 | 2 |
+
+That commit saves a round trip with QUIC's address token, and replaces a connection of several strands even if its first strand answers again.
+The two changes were not measured apart, and so few drops do not prove the gain. The remaining loss is probably the open chunk: an origin hides one that takes over 6 s,
+and a drop of 4 s at the end of a second leaves only 1 s to reconnect.
+
+## Faults that rereading found
+
+- A wrong key ended the sender whenever its first answer came. If the line came up after an hour, that would have stopped the recording. Now only a refusal in the first 15 s does.
+- An origin calls a second unwanted by its date, and a field computer may boot with no time. Each tape now stores how its clock compares with the origins'.
+  A second from a boot that never reached an origin is not deleted as unwanted.
+- A folder that was reused with another telescope's key would have had its seconds judged, and deleted, as that telescope's. A tape now stores its owner.
+- An origin's archive admits eight new connections a second, so returning keepers could have kept the sender out after a restart. Senders now get in beyond that limit.
