@@ -89,6 +89,9 @@ Now such chunks are sorted by their dates, which is right whenever both clocks a
 So doubt needs the word of the origin that ended the show that it could not tell the other, or a comparison that is marked as assumed. Two proofs clear a chunk: the origin that ended the show had seen its number, or had itself been on air later by a clock that they share.
 An origin used to delete waiting chunks on an assumed comparison. It now sets them aside.
 
+On real programs that was not enough. The origin that had ended the show came back, viewers showed it the other's later slices, and it took those for a reopening. The end then left the log's stretches, and about 20 s from off air were exported with no word.
+A running origin already ignored such slices while the other had not been told. It now recalls that at a start.
+
 A small chunk begins with the last 43 ms of the sound before it, because AAC frames overlap. Encoding each chunk's sound alone clicks at every join, and looking ahead would leak at the other end.
 So whoever refuses a full chunk now refuses the next small one too. That costs one more second, and only after an end that was heard late.
 

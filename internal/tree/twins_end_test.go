@@ -158,3 +158,37 @@ func TestALoneViewerTellsAnOriginOnAnOldDiskOfTheEndWheneverItReturns(t *testing
 		w.expectEnded("after an outage of "+outage.String(), true)
 	}
 }
+
+// The backup has gone on only because it never heard of the end.
+func TestARestartedOriginKeepsAnEndThatTheOtherWasNeverTold(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	w.isolate(w.first.machine)
+	w.run(4 * time.Second)
+	w.first.node.SetEnded(w.now, true)
+	w.run(4 * time.Second)
+	w.backup.Node, w.parted = nil, nil
+	w.start(w.first)
+	w.run(10 * time.Second)
+	w.expectEnded("after its restart", true)
+	w.expect("after its restart", playout.Ended, viewers)
+}
+
+func TestARestartedOriginFollowsAReopeningOfAnEndThatTheOtherHeardLate(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	w.backup.Node = nil
+	w.run(4 * time.Second)
+	w.first.node.SetEnded(w.now, true)
+	w.start(w.backup)
+	w.run(3 * time.Second)
+	w.first.Node = nil
+	w.backup.node.SetEnded(w.now, false)
+	w.run(8 * time.Second)
+	w.backup.Node = nil
+	w.start(w.first)
+	w.run(10 * time.Second)
+	w.expect("after its restart", playout.Live, viewers)
+}

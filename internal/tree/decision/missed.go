@@ -2,9 +2,11 @@ package decision
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 )
 
@@ -36,6 +38,13 @@ func (s Set) WithReport(now unit.Instant, r offair.Report) Set {
 
 // Missed returns what the origins signed before they heard of each stretch, the latest word first.
 func (s Set) Missed() []offair.Missed { return s.MissedOf(s.OffAir()) }
+
+// WasUntold reports whether the end that stands could at first not be told to the origin with numbers like the given one.
+func (s Set) WasUntold(origin uint64) bool {
+	return slices.ContainsFunc(s.Missed(), func(m offair.Missed) bool {
+		return m.IsUntold() && m.To == unit.Never && chunk.SameOrigin(m.Last, origin)
+	})
+}
 
 // MissedOf is Missed for some of the stretches.
 func (s Set) MissedOf(stretches offair.Stretches) (missed []offair.Missed) {

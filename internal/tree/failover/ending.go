@@ -77,7 +77,8 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 		merged = b.ending.correct(merged)
 	}
 	hasSigned := len(b.ending.own) > 0 || b.cfg.Reserved != 0
-	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && hasSigned {
+	awaited := merged.WasUntold(b.othersNumber() + chunk.Places) // the next epoch is like this origin's
+	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && (hasSigned || awaited) {
 		merged = merged.Merge(merged.Next(now, decision.EndHeard, ""))
 	}
 	return merged
@@ -92,6 +93,14 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	now := b.wake(local)
 	b.late.beforeEnd = b.othersProgress()
 	b.adopt(b.withUntold(now, b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)))
+}
+
+// recallUntold finds at a start an end of this origin's that the other has never heard of. What that one has signed since shows no reopening.
+func (b *Broadcaster) recallUntold() {
+	set := b.cfg.Decisions
+	if end := set.Get(decision.End).At; set.WasUntold(b.othersNumber()) && set.Get(decision.EndHeard).At < end {
+		b.ending.untold, b.late.untoldEnd = true, end
+	}
 }
 
 // EndUntold reports whether the last end or reopening was made here, and the other origin has not confirmed it.
