@@ -1,6 +1,8 @@
 package invariant
 
 import (
+	"math"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
@@ -130,9 +132,21 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
 	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen || w.uploadIsUnused(s)
 	return w.quitting || w.leases.count(func(l *lease) bool {
-		// Beside a twin, the slots also rise as its children are sent away, so only the upload itself shows what has gone.
-		return l.slots > s.SafeSlots && alone || l.upload > s.Upload && (l.slots > s.SafeSlots || w.twin != nil)
+		return l.slots > s.SafeSlots && alone || w.twin != nil && w.fallCostSlot(s, l.upload)
 	}) > 0
+}
+
+// fallCostSlot reports whether an earlier upload would feed more children beside the twin's than the present one does.
+// The node's own count does not show that, because it also changes as the twin's children come and go.
+func (w *Watch) fallCostSlot(s *tree.Status, earlier unit.Rate) bool {
+	slots := func(upload unit.Rate, cost float64) float64 {
+		if s.Origin.Run != 0 {
+			upload = upload.Times(1 - tuning.OriginReserve)
+		}
+		left := upload - tuning.Feed(w.twin.rate, cost)*unit.Rate(len(w.twin.leases))
+		return math.Floor(float64(left) / float64(max(1, tuning.Feed(s.Rate, cost))))
+	}
+	return slots(earlier, w.values.SafeCost) > slots(s.Upload, w.values.SafeCost) || slots(earlier, w.values.FullCost) > slots(s.Upload, w.values.FullCost)
 }
 
 // uploadIsUnused reports whether the relay has no slots though its twin leaves it the upload for some, as when it has left its line to another viewer.
