@@ -59,15 +59,18 @@ func (b *bid) judge() (ledger.Terms, *child) {
 		return ledger.Adopting, holder
 	case holder != nil && idle && b.climbsPast(holder):
 		return ledger.Exchanging, holder
-	case b.node.Account.Booked() > b.node.MostFed(): // a leaf that went would take its credit along
+	case b.onCredit():
 		return ledger.Refused, nil
 	}
 	return inPlaceOf(ledger.Pressing, b.firstToGo(b.outweighs))
 }
 
+// onCredit reports whether the leaves are lending their time. None gives way to a branch then, because it would take its credit along.
+func (b *bid) onCredit() bool { return b.node.Account.Booked() > b.node.MostFed() }
+
 // debtor returns a child that owes the asker its place, if there is no other, or nil.
 func (b *bid) debtor() *child {
-	if b.room() > 0 || !b.node.Account.Owes() || !b.mayLook(b.now) {
+	if b.room() > 0 || !b.node.Account.Owes() || b.Rank.Size > 1 && b.onCredit() || !b.mayLook(b.now) {
 		return nil
 	}
 	return b.firstToGo(b.isOwedBy)
@@ -134,10 +137,10 @@ func (b *bid) hasSlot() bool {
 }
 
 // mayBorrow reports whether the asker may be fed on credit: the tree is full for it, and it is in need or has others below it.
-// One that could adopt a child does better to add its room.
+// One that could adopt a child does better to add its room. One that has given seconds up already has no loss left for a loan to prevent.
 func (b *bid) mayBorrow() bool {
 	n := b.node
-	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || n.Bulletins.Passed().Full == 0 || len(b.promises) > 0 {
+	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || n.Bulletins.Passed().Full == 0 || len(b.promises) > 0 || b.Head == 0 && b.From != 0 {
 		return false
 	}
 	inHand := b.leafDelay
@@ -167,8 +170,8 @@ func (b *bid) addsRoom(holder *child) bool {
 	if b.Intent == wire.Join && (!b.mayTry(b.now, &b.Self.Contact) || !promotion.MaySink(&holder.rank, b.node.Position.Depth())) {
 		return false
 	}
-	// One slot only makes room for the joiner itself. That is not worth the time of children that have none to spare.
-	if b.Intent == wire.Join && b.Rank.Slots <= 1 && (b.catchingUp(b.now) || b.room() < 0) {
+	// One slot only makes room for the asker itself. That is not worth the time of children that have none to spare.
+	if b.Rank.Slots <= 1 && (b.Intent == wire.Join && b.catchingUp(b.now) || b.room() < 0) {
 		return false
 	}
 	// A late branch would first need all that it lacks, because the joiner will have only new slices.

@@ -187,7 +187,7 @@ func (mv *mover) callOff(now unit.Instant, newcomer *child) {
 	cs, holder := mv.children, mv.children.predecessor(newcomer)
 	newcomer.lease.Release()
 	switch {
-	case newcomer.lease.Adopts() && holder != nil && newcomer.rank.Size > 2*holder.rank.Size:
+	case newcomer.lease.Adopts() && holder != nil && newcomer.lease.Rank().Outnumbers(holder.lease.Rank()):
 		newcomer.lease.Keep()
 	case newcomer.onTrial():
 		if holder != nil {

@@ -26,9 +26,10 @@ func (cs *Children) overrun() bool {
 	return cs.node.Account.Heard()-cs.node.Account.Trials() > cs.node.MostFed()
 }
 
-// held reports whether a child is a joiner that has come while this node is on trial. It has nothing to lose yet, so it adds no weight to the node's claim.
+// held reports whether a child is a joiner that has come while this node is on trial, and has no viewer below it.
+// It has nothing to lose yet, so it adds no weight to the node's claim.
 func (cs *Children) held(ch *child) bool {
-	return cs.node.Position.OnTrial && ch.intent == wire.Join && ch.lease.Since() >= cs.node.Position.TrialBegan
+	return cs.node.Position.OnTrial && ch.intent == wire.Join && ch.lease.Since() >= cs.node.Position.TrialBegan && (ch.summary == nil || ch.summary.Size <= 1)
 }
 
 // OnlyHeld reports whether none of the children has started to play.

@@ -124,7 +124,7 @@ func (b *Ledger) reprieve(now unit.Instant) {
 			continue
 		}
 		low := b.lowest(func(l *Lease) bool { return l.account == a && l.Stays() })
-		if low != nil && low.predecessor == nil && l.rank.Outweighs(low.rank) {
+		if low != nil && low.predecessor == nil && (l.rank.Outweighs(low.rank) || l.rank.Outnumbers(low.rank) && low.rank.Size < tuning.LargeSubtree) {
 			l.Keep()
 		}
 	}

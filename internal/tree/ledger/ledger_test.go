@@ -56,6 +56,18 @@ func expect(t *testing.T, leases []*Lease, want ...State) {
 	}
 }
 
+func TestAFailedJoinerStaysOnceManyViewersDependOnIt(t *testing.T) {
+	for size, want := range map[int][]State{2: {Held, Evicted}, 26: {Pressed, Held}} {
+		b, a, _ := uplink(2 * unit.Mbps)
+		leaf := a.grant(start, viewer(1, time.Hour))
+		joiner := adopt(start, leaf, Rank{Claim: Joining, Slots: 4})
+		joiner.Press(start)
+		joiner.Rerank(size, 4, 0, false)
+		b.Settle(start.Add(tuning.MoveTime))
+		expect(t, []*Lease{leaf, joiner}, want...)
+	}
+}
+
 func TestAChildSearchesBeforeItIsEvictedForAnOrphan(t *testing.T) {
 	b, a, _ := uplink(4 * unit.Mbps)
 	leases := []*Lease{a.grant(start, viewer(1, time.Hour)), a.grant(start, viewer(1, time.Minute)), a.grant(start, viewer(9, 0))}

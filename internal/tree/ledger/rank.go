@@ -49,3 +49,6 @@ func (r Rank) Outweighs(holder Rank) bool {
 	heavier := r.Size+r.Slots >= 2*(holder.Size+holder.Slots) && holder.Size < tuning.LargeSubtree
 	return r.Compare(holder) > 0 && (heavier || holder.Claim == Owed && r.Claim != Owed)
 }
+
+// Outnumbers reports whether over twice as many viewers depend on r as on a holder. Even a joiner whose trial has failed then stays, for their sake.
+func (r Rank) Outnumbers(holder Rank) bool { return r.Size > 2*max(1, holder.Size) }

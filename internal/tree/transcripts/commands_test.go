@@ -163,6 +163,7 @@ func (w *network) join(c command) {
 //	widest=N                       the most children that it says a peer below it has
 //	free=N                         the slots that it offers; by default none
 //	behind=DURATION                the age of the first slice that it lacks; by default 300 ms, except for a joiner
+//	gave-up                        it has given up the seconds that it lacked
 //	lead=DURATION                  it is only late, and wants a parent that is this far ahead
 //	ahead=DURATION                 it has the stream, and says that its newest slice is this far ahead of live
 //	parent=NAME, silent            its present parent, and that nothing comes from that
@@ -191,6 +192,9 @@ func (w *network) ask(c command) {
 	}
 	if m.Intent != wire.Join {
 		m.Head = w.sliceAt(w.now.Add(-c.duration("behind", 300*time.Millisecond)))
+	}
+	if c.has("gave-up") {
+		m.Head, m.From = 0, w.now.Add(-time.Second)
 	}
 	if c.has("ahead") {
 		m.Tip = w.now.Add(c.duration("ahead", 0))
