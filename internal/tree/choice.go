@@ -44,5 +44,8 @@ func (v *Viewer) Began() (unit.Instant, time.Duration) {
 // Narrow reports whether the viewer's downlink has little room beside its stream, so that a second one could make it late.
 func (v *Viewer) Narrow() bool { return v.node.Narrow && !v.Parent().IsZero() }
 
+// FillsNarrowLine reports whether such a downlink is full now.
+func (v *Viewer) FillsNarrowLine(now unit.Instant) bool { return v.up.FillsNarrowLine(now) }
+
 // PressChildren tells the children to search everywhere for other parents. They are fed meanwhile.
 func (v *Viewer) PressChildren(now unit.Instant) { v.down.HandOver(now) }

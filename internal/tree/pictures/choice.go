@@ -86,7 +86,14 @@ func (v *Viewer) saving() bool { return v.choice.savingSince != 0 }
 
 // wantsSmall reports whether the viewer needs the small picture for its own screen.
 func (v *Viewer) wantsSmall(now unit.Instant) bool {
-	return v.screen.whole != nil || !v.cfg.Keeper && (v.screen.standsIn || v.lacksFull(now))
+	standsIn := v.screen.standsIn && (v.screen.fullShows() || !v.smallIsInTheWay(now))
+	return v.screen.whole != nil || !v.cfg.Keeper && (standsIn || v.lacksFull(now))
+}
+
+// smallIsInTheWay reports whether the full picture plays in time on a line that has no room for both.
+// Beside the small one it would never catch up, and so never take the screen back.
+func (v *Viewer) smallIsInTheWay(now unit.Instant) bool {
+	return v.screen.fullState == playout.Live && v.Full.FillsNarrowLine(now)
 }
 
 // lacksFull reports whether the full picture is not to be waited for.

@@ -317,3 +317,20 @@ func TestAViewerThatHasNotRunDoesNotCallOldVideoLive(t *testing.T) {
 		})
 	}
 }
+
+// The line carries the full picture with little to spare, so that cannot catch up beside the small one.
+func TestANarrowLineDropsTheSmallPictureOnceTheFullOneIsBack(t *testing.T) {
+	h := newHome(t, 2300*unit.Kbps)
+	h.run(15)
+	h.expect(chunk.Full, "")
+	h.cutsFull = true
+	h.run(9)
+	h.cutsFull = false
+	h.run(15)
+	h.expect(chunk.Full, "")
+	h.smallSlot = 0
+	h.run(15)
+	if h.smallSlot != 0 {
+		t.Errorf("the line carried both pictures for %v more", h.smallSlot)
+	}
+}

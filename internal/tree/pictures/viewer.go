@@ -98,7 +98,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 		}
 		return
 	}
-	unneeded := now.Sub(v.neededAt) > tuning.KeepSmallFor
+	unneeded := now.Sub(v.neededAt) > tuning.KeepSmallFor || v.neededAt != now && v.smallIsInTheWay(now)
 	v.viewer.Retire(unneeded)
 	if unneeded && !v.viewer.HasChildren() {
 		v.small.Quit(now)

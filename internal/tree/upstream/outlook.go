@@ -41,6 +41,11 @@ func (o *outlook) expected(now unit.Instant, late time.Duration, fed bool) time.
 // narrowLate is how late a viewer on a narrow line gets, while it is fed, before it turns to the small picture.
 const narrowLate = 7 * time.Second
 
+// FillsNarrowLine reports whether the viewer is fed over a downlink that has little room beside the stream, and is full.
+func (u *Upstream) FillsNarrowLine(now unit.Instant) bool {
+	return u.node.Narrow && u.parent.link != nil && u.downlink.full(now)
+}
+
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
 	late, f := u.player.Lateness(now), &u.finder
@@ -55,7 +60,7 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 		return late > chokedEarly
 	case u.parent.link == nil || f.cutOff():
 		return late > cutOffLate
-	case fed && u.node.Narrow: // the small picture would take the little that the line has to catch up with
+	case fed && u.FillsNarrowLine(now): // the small picture would take the little that the line has to catch up with
 		return late > narrowLate
 	case fed:
 		return late > cutOffLate && expected > mostLate
