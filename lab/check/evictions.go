@@ -58,7 +58,7 @@ func (c *Checker) audienceIsLarge(at time.Duration) bool {
 		if p.life.from <= at && at < p.life.to {
 			count++
 		}
-		if count >= tuning.SmallAudience {
+		if count >= tuning.LargeCrowd {
 			return true
 		}
 	}
