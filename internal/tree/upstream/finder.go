@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -89,7 +90,7 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 		f.urgent, f.urgedAt, f.u.monitor.lead = true, now, 0
 	}
 	// The only place may be at a peer that failed this node while it was coming back from an outage itself.
-	if mustGo && f.intent == wire.Need && len(f.attempts)+len(f.queue) == 0 {
+	if mustGo && len(f.attempts)+len(f.queue) == 0 {
 		f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
 	}
 	f.consider(m.Offers...)
@@ -156,6 +157,9 @@ func (f *finder) advance(now unit.Instant) unit.Instant {
 	if f.urgent && f.u.monitor.trouble == healthy && now.Sub(f.urgedAt) > tuning.SuspectAfter {
 		f.urgent = false // the parent repeats the request in each round for as long as it stands
 	}
+	if f.betterOffDetached() {
+		f.u.node.Conns.Close(now, f.u.parent.link.Conn)
+	}
 	f.retryDue(now)
 	if f.u.monitor.recovering && !f.urgent && f.hasAsked() {
 		return f.nextDue(now)
@@ -171,6 +175,14 @@ func (f *finder) advance(now unit.Instant) unit.Instant {
 		return now // every candidate was unusable, so steer again
 	}
 	return next
+}
+
+// betterOffDetached reports whether the viewer has lost the stream under a parent that has sent it away, and could bring room.
+// Only a peer that has no place is given one for that.
+func (f *finder) betterOffDetached() bool {
+	u := f.u
+	unfed := f.urgent && u.parent.link != nil && u.monitor.trouble == stuck && u.player.State() == playout.Behind
+	return unfed && u.down.Children.Len() == 0 && u.node.SafeSlots() > 0
 }
 
 // steer gives the search more candidates when it needs them, or ends it. It returns when to call it next.
