@@ -29,6 +29,10 @@ func TestAViewerThatGivesUpAsksForWhatItCanStillPlay(t *testing.T) {
 	if from := v.WantFrom(v.now()); v.Want(v.now()) != 0 || parent.Since(from) != a.chunk(4)[0].Pos {
 		t.Errorf("it goes on from %v", parent.Since(from))
 	}
+	v.SkipMargin = time.Second
+	if got := parent.Since(v.WantFrom(v.now())); got != a.chunk(5)[0].Pos {
+		t.Errorf("with a margin it goes on from %v", got)
+	}
 	for _, otherClock := range []time.Duration{-time.Hour, time.Hour} {
 		if got := parent.Since(a.clock(otherClock)); got != parent.LiveStart(0) {
 			t.Errorf("a time that is %v away gives %v", otherClock, got)

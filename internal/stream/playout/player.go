@@ -40,6 +40,8 @@ type Player struct {
 	Waiting State
 	// RepairTime is how much longer than usual a lost slice takes to arrive on this line. A joiner waits that much longer before it skips.
 	RepairTime time.Duration
+	// SkipMargin is how much further than usual the viewer skips when it gives seconds up, because its line makes up time slowly.
+	SkipMargin time.Duration
 	// TwoOrigins says that the broadcast is known to have a backup origin.
 	TwoOrigins bool
 	// Held says that the viewer has no place that it can count on. It does not start to play then, though it goes on if it has.
@@ -140,7 +142,7 @@ func (p *Player) WantFrom(now unit.Instant) unit.Instant {
 	if !p.Admitted() || p.Store.tip == nil {
 		return p.resumeAt
 	}
-	return p.Store.tip.Time.Add(p.Lateness(now) - resumeAge)
+	return p.Store.tip.Time.Add(p.Lateness(now) - resumeAge + p.SkipMargin)
 }
 
 // StandInFor ties a player of the small picture to that of the full one. Until it has played, it asks
@@ -160,7 +162,7 @@ func (p *Player) giveUp(now unit.Instant) {
 		return
 	}
 	for s := p.Store.From(p.Store.head); s != nil; s = p.Store.From(s.Pos + 1) {
-		if s.ChunkStart() > p.Store.head && p.Clock.age(now, s.Time) < keepAge {
+		if s.ChunkStart() > p.Store.head && p.Clock.age(now, s.Time) < keepAge-p.SkipMargin {
 			p.playWhole(now)
 			p.Store.skipTo(s.ChunkStart(), s)
 			return
@@ -204,7 +206,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 
 // skipsTo reports whether the viewer gives up the slices that it lacks before this one's chunk.
 func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
-	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= maxSkipAge {
+	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= maxSkipAge-p.SkipMargin {
 		return false
 	}
 	return p.Lateness(now) > giveUpAfter || s.Time.Sub(p.Store.tip.Time) > leastSkip+p.RepairTime

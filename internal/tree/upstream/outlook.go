@@ -46,6 +46,16 @@ func (u *Upstream) FillsNarrowLine(now unit.Instant) bool {
 	return u.node.Narrow && u.parent.link != nil && u.downlink.full(now)
 }
 
+// skipMargin returns playout.Player.SkipMargin. Without one, a viewer on a narrow line would lose the next second soon after each that it gave up.
+func (u *Upstream) skipMargin() time.Duration {
+	const ample = 50 // slices, which is nearly two seconds at the usual rate
+	l := u.parent.link
+	if l == nil || u.node.Small() || !u.node.Narrow || !u.player.Admitted() || l.feed.head <= u.node.Store.Head()+ample {
+		return 0
+	}
+	return time.Second
+}
+
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
 	late, f := u.player.Lateness(now), &u.finder

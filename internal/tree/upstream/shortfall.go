@@ -88,6 +88,13 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 	}
 }
 
+// alsoCarried counts bytes of the small picture that come beside the stream. Without them the line would carry that much more of it.
+func (s *shortfall) alsoCarried(now unit.Instant, bytes int) {
+	if now.Sub(s.arrivedAt) < tuning.DownlinkInterval {
+		s.bytes += bytes
+	}
+}
+
 // tally adds an interval that has been judged to the time for which the line has carried the stream, or has been full without doing so.
 func (s *shortfall) tally(now unit.Instant, span time.Duration) {
 	switch {

@@ -135,6 +135,7 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
 		if u.node.Small() {
 			u.twin.downlink.alsoCarried(p.Size())
+			u.twin.shortfall.alsoCarried(now, p.Size())
 		}
 		if _, lost := l.Counts(); !u.node.Conns.NAT.Traits().OverTCP { // a queue in TCP says nothing of the line
 			u.shortfall.met(l.NewestQueue()-u.node.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
@@ -310,7 +311,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	}
 	u.down.Subtree.Promote(now, climber)
 	u.finder.avoided.Expire(now)
-	u.player.RepairTime = u.line.repairTime()
+	u.player.RepairTime, u.player.SkipMargin = u.line.repairTime(), u.skipMargin()
 	u.parent.reportAll(now)
 	u.counter.advance(now, true)
 	u.standby.keep(now)
