@@ -1,6 +1,7 @@
 package downstream
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -154,6 +155,9 @@ func (b *bid) mayBorrow() bool {
 // adoptee returns the leaf that gives its place to a peer which brings room, on a relay that is living on credit. That is the
 // leaf which is least late, because the newcomer will have only new slices. Without this, a tree full of loans could not grow.
 func (b *bid) adoptee() (leaf *child) {
+	if b.count(func(ch *child) bool { return ch.lease.Predecessor() != nil }) >= b.movesAtOnce() {
+		return nil // it has no upload for more, and they would all fail together
+	}
 	for _, ch := range b.list {
 		if ch.staying() && ch.leaf() && ch.movable(b.asker) && b.addsRoom(ch) && (leaf == nil || ch.out.Head() > leaf.out.Head()) {
 			leaf = ch
@@ -174,11 +178,20 @@ func (b *bid) addsRoom(holder *child) bool {
 	if b.Rank.Slots <= 1 && (b.Intent == wire.Join && b.catchingUp(b.now) || b.room() < 0) {
 		return false
 	}
-	// A late branch would first need all that it lacks, because the joiner will have only new slices.
-	if store := b.node.Store; b.Intent == wire.Join && holder.rank.Size > 1 && store.Behind(holder.out.Next(store)) > tuning.PriorityBacklog {
+	if b.Intent == wire.Join && b.branchComesFirst(holder) {
 		return false
 	}
 	return holder.rank.Size == 1 && b.Rank.Slots > holder.rank.Slots || b.node.Position.Tight && b.Rank.Slots > holder.rank.Slots+1
+}
+
+// branchComesFirst reports whether a late branch needs the upload that a trial would take: any large one, or the holder's,
+// which would first need all that it lacks because the joiner will have only new slices.
+func (b *bid) branchComesFirst(holder *child) bool {
+	store := b.node.Store
+	late := func(ch *child) bool { return store.Behind(ch.out.Next(store)) > tuning.PriorityBacklog }
+	return holder.rank.Size > 1 && late(holder) || slices.ContainsFunc(b.list, func(ch *child) bool {
+		return ch.rank.Size >= tuning.LargeSubtree && !ch.suspect() && !ch.lease.MustGo() && late(ch)
+	})
 }
 
 // climbsPast reports whether an asker that has a place is better for the tree than a child.

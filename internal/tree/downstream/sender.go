@@ -56,6 +56,9 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	case m.Head != 0:
 		ch.out.Start(now, store.Resume(m.Head, m.Tip))
 		ch.out.Holds(m.Head, m.Held)
+	case m.From != 0 && store.Head() != 0 && ch.lease.Adopts() && spare < 0 && !n.Small():
+		// It has lost seconds already, and comes to carry others. They would all inherit a backlog that this upload cannot clear.
+		ch.out.Start(now, store.LiveStart(0))
 	case m.From != 0 && store.Head() != 0:
 		ch.out.Start(now, store.Since(m.From))
 	case mayRelay && m.Played != 0 && store.Head() != 0 && store.Tip().Seq-m.Played <= tuning.ResumeWithin:
