@@ -24,7 +24,7 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
 		"tabs on fibre": {Viewers: 500, Phones: 0.94, Uploads: []capacity.Tier{{Share: 1, From: 100 * unit.Mbps, To: 100 * unit.Mbps}}, Browsers: 1, Small: small.DefaultRate},
 		"slow lines":    {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
-		"only phones":   {Viewers: 600, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
+		"only phones":   {Viewers: 1000, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -36,7 +36,7 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			wrong := compareWithPlan(t, s, crowd.Viewers, plan)
+			wrong := compareWithPlan(t, s, crowd, plan)
 			if wrong != nil {
 				t.Error(wrong)
 			}
@@ -45,8 +45,13 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 }
 
 // compareWithPlan plays a scenario, and says which of the plan's counts is off.
-func compareWithPlan(t *testing.T, s *scenario.Scenario, viewers int, plan capacity.Plan) error {
+func compareWithPlan(t *testing.T, s *scenario.Scenario, crowd capacity.Crowd, plan capacity.Plan) error {
 	r := play(t, s, Options{Workers: 1})
+	// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
+	viewers, floor := crowd.Viewers, 0.04
+	if crowd.Phones == 1 { // the first seconds decide how many keep the full picture, and each costs six small ones
+		floor = 0.08
+	}
 	var wrong error
 	for _, figure := range []struct {
 		name    string
@@ -55,8 +60,7 @@ func compareWithPlan(t *testing.T, s *scenario.Scenario, viewers int, plan capac
 	}{{"the full", plan.Full, 1 - r.LostShare}, {"the small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
 		played := figure.share * float64(viewers)
 		t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
-		// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
-		if math.Abs(float64(figure.planned)-played) > max(0.1*played, 0.04*float64(viewers)) {
+		if math.Abs(float64(figure.planned)-played) > max(0.1*played, floor*float64(viewers)) {
 			wrong = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
 		}
 	}

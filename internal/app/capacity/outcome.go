@@ -9,9 +9,11 @@ import (
 const (
 	// usableBesideSmall takes the place of usable for the full picture's slots, if there is a small one. They then reach viewers through a
 	// waitlist, and some stand empty meanwhile. journal/small-picture-plan.md has the runs that it comes from.
-	usableBesideSmall = 0.85
-	// keptByFirst is the share of the origin's and the servers' full slots that go to those who come first, before the origin can see a shortage coming.
-	keptByFirst = 0.83
+	usableBesideSmall = 0.88
+	// takenAtServers is the share of the servers' full slots that go to those who come first, before the origin can see a shortage coming.
+	takenAtServers = 0.85
+	// takenAtOrigin is the same for the origin, which acts on that at once.
+	takenAtOrigin = 0.6
 	// slowestLine is the least download of a slow line, as on a crowded mast.
 	slowestLine = 600 * unit.Kbps
 	// fastestSlowLine is the most.
@@ -52,7 +54,7 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
 	used, first := usable, 0.0
 	if r.small != 0 {
-		used, first = usableBesideSmall, min(wideStrict+wideOthers, keptByFirst*c.hostsSupply(r).full)
+		used, first = usableBesideSmall, min(wideStrict+wideOthers, c.hostsSupply(r, takenAtOrigin, takenAtServers).full)
 		light := func(slots float64) (litStrict, litOthers float64) {
 			litStrict = min(c.ableTo(r.small, strict), usable*open.onlySmall, slots)
 			return litStrict, min(c.ableTo(r.small, others), slots-litStrict)

@@ -53,19 +53,19 @@ func (c Crowd) meanSupply(r rates, limits *local.Limits) (mean supply) {
 	return mean
 }
 
-// hostsSupply returns the slots of the origin and the servers.
-func (c Crowd) hostsSupply(r rates) supply {
+// hostsSupply returns the given shares of the origin's slots and of the servers'.
+func (c Crowd) hostsSupply(r rates, ofOrigin, ofServers float64) (hosts supply) {
 	server := r.supplyOf(c.ServerUpload, &local.ViewerLimits)
 	server.full = max(0, server.full-1) // it takes a slot, and is no viewer
 	server.onlySmall = max(0, min(server.onlySmall-1, r.smallIn(server)))
-	hosts := r.supplyOf(c.OriginUpload, &local.OriginLimits)
-	hosts.add(float64(c.Servers), server)
+	hosts.add(ofOrigin, r.supplyOf(c.OriginUpload, &local.OriginLimits))
+	hosts.add(ofServers*float64(c.Servers), server)
 	return hosts
 }
 
 // supplies returns the slots of the hosts that anyone can reach, and those of all hosts.
 func (c Crowd) supplies(r rates) (open, all supply) {
-	open = c.hostsSupply(r)
+	open = c.hostsSupply(r, 1, 1)
 	all = open
 
 	computers, program := float64(c.Viewers)*(1-c.Phones), c.meanSupply(r, &local.ViewerLimits)
