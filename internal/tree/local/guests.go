@@ -8,9 +8,9 @@ import (
 
 const (
 	// uploadPerGuest is enough for the handshakes of the browsers that are introduced to one guest, even while the stream leaves little.
-	uploadPerGuest = 450 * unit.Kbps
+	uploadPerGuest = 350 * unit.Kbps
 	// mostGuests keeps those handshakes within what a processor does.
-	mostGuests = 400
+	mostGuests = 700
 	// leastGuests lets even the weakest open peer time a few joiners.
 	leastGuests = 3
 	// guestsPerJoiner is how many guests bring as many handshakes as one joiner a second does.
