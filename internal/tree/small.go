@@ -149,7 +149,10 @@ func (r *relay) unpair() {
 }
 
 // OwesSmall reports whether the small picture's tree needs some of the upload of v, which is in the full one's.
-func (v *Viewer) OwesSmall() bool { return v.node.OwesSmall() }
+// The head of a large branch also owes that tree's waiters its spare permits.
+func (v *Viewer) OwesSmall() bool {
+	return v.node.OwesSmall() || v.down.Subtree.Totals().Size >= 2*tuning.LiftingSubtree && v.node.Closed().Has(wire.OverIPv4)
+}
 
 // Retire has a small node take no more children, and ask those that it has to move where there is room. False undoes that.
 func (v *Viewer) Retire(retire bool) { v.node.Retiring = retire }

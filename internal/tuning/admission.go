@@ -111,6 +111,12 @@ const (
 	HurryAfter = 3300 * time.Millisecond
 	// OpeningsPerRound bounds the permits that one node sends down the small picture's tree.
 	OpeningsPerRound = 256
+	// A relay with LiftingSubtree peers below it in the full tree may have more permits than its summaries hold.
+	LiftingSubtree = 200
+	// LiftRate bounds the openings that a child sends up in a second.
+	LiftRate = 500
+	// Such openings turn back down at a node that has WaitersToChoose below it.
+	WaitersToChoose = 64
 	// OpeningTime is how long an opening takes to reach a waiter, and the waiter to reach the relay.
 	OpeningTime = 2 * time.Second
 	// A slot that has stayed empty after LapsesToLot openings is given by lot, so that no false claim to be first can keep it empty.

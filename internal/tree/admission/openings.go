@@ -21,6 +21,7 @@ func (d *Desk) waiting(now unit.Instant) (none waitlist.Figures) {
 
 // OfferOpenings sends spare permits down the small picture's tree, and returns those that are for the node's own viewer.
 // The origin offers what it has beyond the reserve. A relay offers what its summary has had no room for, so it calls this after sending that.
+// The head of a large branch has more of those than waiters below it, and sends the rest up the small tree.
 func (d *Desk) OfferOpenings(now unit.Instant) []wire.Offer {
 	list, pool := d.Subtree.Waitlist(now), &d.Subtree.Pool
 	if list == nil || pool.Len() == 0 {
@@ -53,7 +54,12 @@ func (d *Desk) OfferOpenings(now unit.Instant) []wire.Offer {
 	for _, class := range classes {
 		offer(class, waiting[class].Count-waiting[class].First, false)
 	}
-	return list.PassOpenings(now, openings)
+	local := len(openings)
+	if d.Gate == nil && d.Node.Closed().Has(wire.OverIPv4) && d.Subtree.Totals().Size >= tuning.LiftingSubtree {
+		offer(wire.OverIPv4, wire.MaxCount, false)
+		list.Lift(now, openings[local:])
+	}
+	return list.PassOpenings(now, openings[:local])
 }
 
 // closedToWaiters returns the classes whose permits may not go to a waiter that brings no room.

@@ -81,6 +81,7 @@ type link struct {
 	try      uint8        // of the newest request
 	requests unit.Bucket  // one byte for each that came
 	stamps   unit.Bucket  // the same, for the time
+	lifts    unit.Bucket  // and for openings
 	shown    unit.Rate    // the best upload that the peer has shown this node
 	got      uint32       // the datagrams that the peer says it has had
 	gotAt    unit.Instant // when that last rose
@@ -119,6 +120,8 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		if l.child != nil && l.stamps.Take(now, 8*2*unit.Rate(time.Second/tuning.StampEvery), 1, tuning.AttachBurst) {
 			d.node.Stamps.Add(stamp.Request{Leaf: m.Leaf, Child: c.Name()})
 		}
+	case *wire.Openings:
+		d.Subtree.onLifted(now, l, m)
 	case *wire.Probe:
 		if l.InUse() {
 			d.TimeProbe(now, c, m)

@@ -24,6 +24,9 @@ type Subtree struct {
 	Pool permit.Pool
 	// TakesGuests says that the node is open, has a large upload, and can assist more peers.
 	TakesGuests bool
+	// SendUp sends openings to the parent, and TakeOwn gives some to the node's own viewer. Only a viewer's small node has them.
+	SendUp  func(now unit.Instant, m *wire.Openings)
+	TakeOwn func(now unit.Instant, offers []wire.Offer)
 
 	node     *local.Node
 	source   Source

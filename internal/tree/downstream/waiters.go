@@ -2,10 +2,12 @@ package downstream
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/waitlist"
+	"umbra/internal/tuning"
 )
 
 // This file is for a node in the small picture's tree, whose subtree holds viewers that wait for the full picture.
@@ -89,4 +91,26 @@ func (st *Subtree) PassOpenings(now unit.Instant, openings []wire.Opening) (own 
 		st.node.Conns.Send(now, p.to.link.Conn, &wire.Openings{List: p.list})
 	}
 	return own
+}
+
+// Lift sends openings to the parent, because too few wait here.
+func (st *Subtree) Lift(now unit.Instant, openings []wire.Opening) {
+	for list := range slices.Chunk(openings, wire.MaxOpenings) {
+		st.SendUp(now, &wire.Openings{List: list})
+	}
+}
+
+// onLifted takes openings that a child has no waiters for. They go up until they reach a branch with so many that some have waited long.
+func (st *Subtree) onLifted(now unit.Instant, from *link, m *wire.Openings) {
+	if !st.node.Small() || from.child == nil || !from.lifts.Take(now, 8*tuning.LiftRate, len(m.List), time.Second) {
+		return
+	}
+	if st.SendUp != nil && st.Waiting(now)[wire.OverIPv4].Count < tuning.WaitersToChoose {
+		st.SendUp(now, m)
+		return
+	}
+	own := st.PassOpenings(now, m.List)
+	if len(own) > 0 {
+		st.TakeOwn(now, own)
+	}
 }

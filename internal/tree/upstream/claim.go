@@ -60,6 +60,9 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 	}
 	if c.u.parent.last.ID.IsZero() {
 		slots = c.reported(now, n.SafeSlots()) // a joiner's rank matters only when room is short
+		if n.Small() && c.u.twin.claim.newcomer() && len(n.OwnServers()) > 0 && !n.Conns.NAT.Open() && n.Bulletins.Newest.Enough.Has(wire.OverIPv4) {
+			slots = 0 // a trial for another's place would delay its first picture by seconds
+		}
 	}
 	size := c.u.down.Subtree.Dependants()
 	hop := c.roundTrip

@@ -100,6 +100,12 @@ func (u *Upstream) onOpenings(now unit.Instant, l *link, m *wire.Openings) {
 	u.twin.TakeOpenings(now, u.down.Subtree.PassOpenings(now, m.List))
 }
 
+func (u *Upstream) sendOpenings(now unit.Instant, m *wire.Openings) {
+	if u.parent.link != nil {
+		u.node.Conns.Send(now, u.parent.link.Conn, m)
+	}
+}
+
 // TakeOpenings has a viewer that waits try the offers.
 func (u *Upstream) TakeOpenings(now unit.Instant, offers []wire.Offer) {
 	if len(offers) > 0 && u.wantsPlace(now) {

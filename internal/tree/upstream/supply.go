@@ -50,7 +50,7 @@ func (u *Upstream) Restock(now unit.Instant, reach wire.Reach) {
 }
 
 // nextSupplier returns the next entry peer, or zero. Most of the small picture's have few permits, so there
-// the parent and the link's servers have their turns too. In a large crowd, the roster takes the place of both lists.
+// the parent and the link's servers have their turns too. In a large crowd, the roster takes the place of the link.
 func (u *Upstream) nextSupplier(now unit.Instant) netip.AddrPort {
 	s, parent, small := &u.supply, u.parent.link, u.node.Small()
 	s.turn++
@@ -59,7 +59,7 @@ func (u *Upstream) nextSupplier(now unit.Instant) netip.AddrPort {
 	case small && s.turn%2 == 1 && parent != nil && parent.Peer.Reach == wire.Open && (u.node.Position.Depth() > 1 || now.Sub(s.parentAt) >= tuning.QuickRound):
 		s.parentAt = now
 		return parent.Peer.Addr
-	case len(serving) > 1:
+	case len(serving) > 1 && s.turn%4 != 0:
 		if to := serving[u.node.Rand.IntN(len(serving))].Addr(); to != u.node.Conns.NAT.Self().Addr {
 			return to
 		}
