@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
-	"runtime/metrics"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -105,13 +104,16 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 		defer pprof.StopCPUProfile()
 	}
 	sim.PrepareHeap(baseHeap + heapPerViewer*s.Viewers())
+	options.OwnsHeap = true
 	began := time.Now()
 	told := began
 	var heapErr error
 	options.Progress = func(done time.Duration, glance func() check.Glance) {
 		if time.Since(told) >= progressEvery {
 			told = time.Now()
-			f.cmd.PrintErrf("simulated %v of %v in %v, with %s: %v\n", done, s.Duration.D(), time.Since(began).Round(time.Second), memoryInUse(), glance())
+			taken, live := sim.Memory()
+			f.cmd.PrintErrf("simulated %v of %v in %v, with %.1f GB (%.1f live): %v\n",
+				done, s.Duration.D(), time.Since(began).Round(time.Second), float64(taken)/1e9, float64(live)/1e9, glance())
 		}
 		if done == s.Duration.D().Truncate(time.Second)-time.Second {
 			heapErr = writeFile(f.heapProfile, pprof.WriteHeapProfile)
@@ -143,14 +145,6 @@ func playUntilInterrupted(cmd *cobra.Command, s *scenario.Scenario, options sim.
 		r.Missed = append(r.Missed, fmt.Sprintf("the whole run: it was interrupted after %v s", r.DurationS))
 	}
 	return r, err
-}
-
-// memoryInUse says how much the program has from the system, and how much of that the last collection found in use.
-func memoryInUse() string {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	gb := func(i int) float64 { return float64(samples[i].Value.Uint64()) / 1e9 }
-	return fmt.Sprintf("%.1f GB (%.1f live)", gb(0)-gb(1), gb(2))
 }
 
 // treeFlags are the flags of every command that runs the simulator.

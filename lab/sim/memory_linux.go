@@ -31,7 +31,7 @@ func PrepareHeap(bytes int) {
 	_ = syscall.Madvise(make([]byte, min(int64(bytes)*(100+garbage)/100, limit)), syscall.MADV_HUGEPAGE)
 	runtime.GC()
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(garbage))
+		debug.SetGCPercent(int(float64(garbage) / collectAt))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)

@@ -27,7 +27,7 @@ import (
 	"umbra/lab/scenario"
 )
 
-// Options change how a run is made and watched. Workers, Trace and Progress do not change its result.
+// Options change how a run is made and watched. Workers, Trace, Progress and OwnsHeap do not change its result.
 type Options struct {
 	Workers int            // zero: one for each core
 	Tuning  *tuning.Values // nil: the product's
@@ -45,6 +45,8 @@ type Options struct {
 	Progress func(done time.Duration, glance func() check.Glance)
 	// Interrupt, once it is closed, ends the run at the next whole second. The report covers what was played.
 	Interrupt <-chan struct{}
+	// OwnsHeap says that the program does nothing else, so that the run may choose when garbage is collected.
+	OwnsHeap bool
 }
 
 // Trace asks for all that one process sends, receives and plays.
@@ -97,12 +99,16 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 
 	s.actAt = 0
 	second := time.Duration(0)
+	var garbage collector
 	for now := -director.OriginLead - s.window; now < s.end+s.longestLeg || s.fetching.Load() > 0; now += s.window {
 		for s.actAt < min(now+s.runAhead, s.end) {
 			s.actAt = d.Step(s.actAt)
 		}
 		s.playWindow(now)
 		s.recordBackup()
+		if s.OwnsHeap {
+			garbage.collectIfDue()
+		}
 		if now >= second {
 			if err := cmp.Or(s.failure, ctx.Err()); err != nil {
 				return nil, err
