@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 )
 
 // OriginsToWriteTo returns the addresses in the link, and that of a backup which only bulletins have named. It is for a driver
@@ -15,3 +17,6 @@ func (v *Viewer) OriginsToWriteTo(now unit.Instant) []netip.AddrPort {
 	}
 	return slices.Clone(v.node.Conns.Origins)
 }
+
+// Serves returns the classes of viewer under which the origins count this node's slots.
+func (v *Viewer) Serves() wire.ReachClasses { return nat.ServedBy(new(v.node.Conns.NAT.Self())) }

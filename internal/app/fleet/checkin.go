@@ -15,6 +15,7 @@ import (
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/socket"
+	"umbra/internal/net/wire"
 )
 
 // The two datagrams are:
@@ -84,6 +85,8 @@ type Figures struct {
 	// OpenUDP says that a stranger's test call has reached it.
 	OpenUDP bool  `json:"udp_open" cbor:"10,keyasint"`
 	Given   Given `json:"given" cbor:"11,keyasint"`
+	// Serves holds the classes of viewer that can reach it.
+	Serves wire.ReachClasses `json:"-" cbor:"12,keyasint"`
 }
 
 type checkIn struct {

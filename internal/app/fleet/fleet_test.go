@@ -20,6 +20,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/base/health"
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 )
@@ -73,7 +74,7 @@ func from(addr netip.AddrPort, data []byte) datagram.Datagram {
 
 func (w *world) start(name, addr string, pass Pass) *server {
 	_, key, _ := ed25519.GenerateKey(nil)
-	s := &server{addr: netip.MustParseAddrPort(addr), duty: Duty{Origins: []netip.AddrPort{originAddr}}}
+	s := &server{addr: netip.MustParseAddrPort(addr), duty: Duty{Origins: []netip.AddrPort{originAddr}, Serves: wire.AllClasses}}
 	s.Member = NewMember(MemberConfig{Key: key, Broadcast: broadcast, Name: name, Pass: pass, Send: func(_ datagram.Path, data []byte) {
 		s.sent = data
 		w.door.Receive(from(s.addr, data))
@@ -272,20 +273,47 @@ func TestARestartedOriginMissesAServerThatWentMeanwhile(t *testing.T) {
 	})
 }
 
+// alike is the slots of an audience that is all of one class.
+func alike(fed, free uint32) wire.ByClass[wire.ClassTotals] {
+	return wire.ByClass[wire.ClassTotals]{wire.OverIPv4: {Viewers: fed, Fed: fed, Room: free}}
+}
+
 func TestWhoWouldBeDarkWithoutAServer(t *testing.T) {
-	server := Figures{Full: Load{Children: 100, Room: 50}, Small: Load{Children: 600, Room: 300}}
+	server := Figures{Full: Load{Children: 100, Room: 50}, Small: Load{Children: 600, Room: 300}, Serves: wire.AllClasses}
 	for name, c := range map[string]struct {
 		room Room
 		want int
 	}{
-		"its own room is all there is":             {Room{50, 300, 6, 5000}, 700},
-		"some of its children are not people":      {Room{50, 300, 6, 650}, 650},
-		"an idle server, not in the small tree":    {Room{250, 300, 6, 5000}, 0},
-		"its full children use up the rest":        {Room{150, 900, 6, 5000}, 600},
-		"remainders give all the small picture":    {Room{50, 1000, 6, 5000}, 0},
-		"the origin's count is older than its own": {Room{0, 0, 6, 5000}, 700},
+		"its own room is all there is":             {Room{alike(1000, 50), alike(4000, 300), 6, 5000}, 700},
+		"some of its children are not people":      {Room{alike(1000, 50), alike(4000, 300), 6, 650}, 650},
+		"an idle server, not in the small tree":    {Room{alike(1000, 250), alike(4000, 300), 6, 5000}, 0},
+		"its full children use up the rest":        {Room{alike(1000, 150), alike(4000, 900), 6, 5000}, 600},
+		"remainders give all the small picture":    {Room{alike(1000, 50), alike(4000, 1000), 6, 5000}, 0},
+		"the origin's count is older than its own": {Room{alike(1000, 0), alike(4000, 0), 6, 5000}, 700},
 	} {
 		if got := c.room.darkWithout(server); got != c.want {
+			t.Errorf("%s: %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestSlotsInHomesAreNoSpareForViewersThatOnlyServersCanFeed(t *testing.T) {
+	homes := wire.ClassTotals{Viewers: 600, Fed: 1000, Room: 3000}
+	for name, c := range map[string]struct {
+		strict, channel wire.ClassTotals
+		serves          wire.ReachClasses
+		want            int
+	}{
+		"the other server is too small":     {strict: wire.ClassTotals{Viewers: 400, Fed: 500, Room: 150}, serves: wire.AllClasses, want: 250},
+		"homes can make way at the other":   {strict: wire.ClassTotals{Viewers: 400, Fed: 900, Room: 100}, serves: wire.AllClasses},
+		"two classes need the same servers": {strict: wire.ClassTotals{Viewers: 200, Fed: 500, Room: 300}, channel: wire.ClassTotals{Viewers: 200, Fed: 500, Room: 310}, serves: wire.AllClasses, want: 90},
+		"they cannot reach this one anyway": {strict: wire.ClassTotals{Viewers: 400, Fed: 500, Room: 150}, serves: wire.OverIPv4.Set()},
+	} {
+		var root tree.Status
+		root.Origin.People = &wire.People{Watching: 1000}
+		root.Subtree.Classes = wire.ByClass[wire.ClassTotals]{wire.OverIPv4: homes, wire.StrictIPv4: c.strict, wire.ChannelIPv4: c.channel}
+		got := RoomOf(root, tree.Status{}).darkWithout(Figures{Full: Load{Children: 400, Room: 100}, Serves: c.serves})
+		if got != c.want {
 			t.Errorf("%s: %d, want %d", name, got, c.want)
 		}
 	}
@@ -295,11 +323,11 @@ func TestABoastingVolunteerDoesNotHideThatNoServerIsSpare(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start("small", "198.51.100.1:7400", pass).duty.Full = feeding(10, 40)
 		w.start("large", "198.51.100.2:7400", pass).duty.Full = feeding(50, 400)
-		w.start("boaster", "203.0.113.1:7400", Pass{}).duty.Full = feeding(1000, 1000)
-		w.room = &Room{Full: 380, People: 60}
+		w.start("boaster", "203.0.113.1:7400", Pass{}).duty.Full = feeding(1000, 2000)
+		w.room = &Room{Full: alike(60, 380), People: 60}
 		w.run(steadyRisk)
 		w.wantWarnings(`If your server "large" failed, about 20 of`)
-		w.room.Full = 400
+		w.room.Full = alike(60, 400)
 		w.run(1)
 		w.wantWarnings(`If the volunteer's server "boaster" failed, about 60 of`)
 	})

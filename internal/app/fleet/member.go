@@ -12,6 +12,7 @@ import (
 
 	"umbra/internal/base/wait"
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree"
 )
 
@@ -28,6 +29,7 @@ const (
 type Duty struct {
 	Full, Small tree.Status
 	Origins     []netip.AddrPort
+	Serves      wire.ReachClasses
 	// Resting says that it has reached its monthly cap. It has then left the fleet.
 	Resting bool
 	// HasTCP is false if another program has taken its TCP port.
@@ -83,7 +85,7 @@ func (m *Member) Run(ctx context.Context) error {
 
 func (m *Member) checkIn(duty Duty) {
 	figures := m.meter.read(time.Now(), processorTime(), duty.Full, duty.Small)
-	figures.Name, figures.Version = m.cfg.Name, m.cfg.Version
+	figures.Name, figures.Version, figures.Serves = m.cfg.Name, m.cfg.Version, duty.Serves
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.last.Number, m.last.Leaving, m.last.Figures, m.last.HasTCP = m.last.Number+1, false, figures, duty.HasTCP

@@ -45,7 +45,9 @@ func (v *viewer) joinFleet() {
 		Duty: func() fleet.Duty {
 			full := v.Peer.Status().Status
 			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting, HasTCP: v.Peer.ListensOnTCP()}
-			v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) { duty.Origins = node.OriginsToWriteTo(now) })
+			v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) {
+				duty.Origins, duty.Serves = node.OriginsToWriteTo(now), node.Serves()
+			})
 			return duty
 		},
 	})
