@@ -19,6 +19,8 @@ const (
 	cookieStep = 15 * time.Second
 	// A server checks in at each of an origin's addresses, which are usually one for each family.
 	addressesPerOrigin = 2
+	// namedGreetings a second are enough for all the servers that a link can name.
+	namedGreetings = 128
 )
 
 // DoorConfig is what a Door needs. Its functions are called on the socket's reader.
@@ -40,6 +42,8 @@ type Door struct {
 	opened        time.Time
 	own, others   line
 	hosts         *gate.Hosts // of the others
+	// namedGreetings is for the addresses in the link. Anybody can forge those, so they do not share the limit of servers with the pass.
+	namedGreetings *unit.Limiter
 }
 
 type line struct {
@@ -71,6 +75,7 @@ func NewDoor(cfg DoorConfig) *Door {
 	return &Door{
 		cfg: cfg, cookies: newProver([]byte(rand.Text())), opened: time.Now(),
 		own: newLine(maxOwn), others: newLine(maxVolunteers), hosts: gate.NewHosts(4 * addressesPerOrigin * maxPerNetwork),
+		namedGreetings: unit.NewLimiter(namedGreetings, namedGreetings),
 	}
 }
 
@@ -100,9 +105,12 @@ func (d *Door) Receive(in datagram.Datagram) {
 		line = &d.own
 	}
 	var answers bool
-	if atItsAddress {
+	switch {
+	case atItsAddress:
 		answers = (from.own || d.hosts.Admits(now, networkOf(in.Remote).Addr())) && line.join(now, in.Data, from)
-	} else {
+	case !hasPass && d.cfg.Named(in.Remote):
+		answers = d.namedGreetings.Allow(now)
+	default:
 		answers = line.greetings.Allow(now)
 	}
 	if answers {

@@ -173,6 +173,32 @@ func TestAServerThatStopsRestartsOrIsRebuiltHasOneLine(t *testing.T) {
 	})
 }
 
+// Some providers give every new server the same host name.
+func TestOneServerStandsInForOnlyOneOfItsName(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 4 {
+			w.start("debian", fmt.Sprint("198.51.100.", i+1, ":7400"), pass)
+		}
+		w.run(1)
+		w.running = w.running[:1]
+		w.run(goneAfter)
+		w.running[0].addr = netip.MustParseAddrPort("198.51.100.9:7400")
+		w.run(goneAfter)
+		w.wantWarnings("gone: 3 of 4")
+		w.start("debian", "198.51.100.2:7400", pass)
+		w.run(1)
+		w.wantWarnings("gone: 2 of 4")
+
+		saved := w.list.Servers()
+		w.startOrigin()
+		w.start("debian", "198.51.100.10:7400", pass)
+		w.run(1)
+		w.list.recall(saved) // from a slow disk
+		w.run(1)
+		w.wantWarnings("gone: 1 of 4")
+	})
+}
+
 func TestAStrangerCannotPassForTheOperatorsServer(t *testing.T) {
 	inWorld(t, func(w *world) {
 		real := w.start("a", "198.51.100.1:7400", pass)
@@ -237,14 +263,15 @@ func TestForgedAddressesGetFewShortAnswersAndKeepOutNoneOfTheOperators(t *testin
 		if len(w.answers) > 4*maxVolunteers || 4*len(w.answers[0].Data) > leastCheckIn {
 			t.Errorf("%d answers of %d bytes", len(w.answers), len(w.answers[0].Data))
 		}
-		w.answers = nil
-		own := w.start("a", "198.51.100.1:7400", pass)
-		own.checkIn(own.duty)
-		if len(w.answers) != 1 {
-			t.Error("the operator's server got no answer")
+		for _, own := range []*server{w.start("a", "198.51.100.1:7400", pass), w.start("named", namedAddr.String(), Pass{})} {
+			w.answers = nil
+			own.checkIn(own.duty)
+			if len(w.answers) != 1 {
+				t.Errorf("the operator's server %q got no answer", own.cfg.Name)
+			}
 		}
 		w.run(1)
-		w.wantList("own a up")
+		w.wantList("own a up, own named up")
 	})
 }
 

@@ -119,6 +119,9 @@ func (l *List) take(c checkIn, from sender) {
 		*old = e
 		return
 	}
+	if old == nil || !old.Own {
+		l.dropNamesake(&e)
+	}
 	l.tries[networkOf(e.Addr)]++
 	if e.Own || l.tries[networkOf(e.Addr)] <= triesPerLook {
 		delete(l.entries, key)

@@ -66,6 +66,24 @@ func (l *List) place(e *entry) {
 
 // replaces reports whether e is an older server that was set up anew, and so has another key. A volunteer's replaces none of the operator's.
 func (e *entry) replaces(old *entry) bool {
-	rebuilt := e.Own && old.Own && old.State.Gone() && e.Name != "" && e.Name == old.Name
-	return e.State == Up && (rebuilt || e.Addr == old.Addr && (e.Own || !old.Own))
+	return e.State == Up && e.Key != old.Key && e.Addr == old.Addr && (e.Own || !old.Own)
+}
+
+// dropNamesake gives one of the operator's new servers the line of one with its name that has gone. Many may have the same name.
+func (l *List) dropNamesake(e *entry) {
+	if !e.Own || e.State != Up || e.Name == "" {
+		return
+	}
+	var first *entry
+	for _, old := range l.entries {
+		if e.replaces(old) {
+			return
+		}
+		if old.Own && old.State.Gone() && old.Name == e.Name && (first == nil || old.heardAt < first.heardAt) {
+			first = old
+		}
+	}
+	if first != nil {
+		delete(l.entries, first.Key)
+	}
 }

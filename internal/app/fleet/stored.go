@@ -71,4 +71,9 @@ func (l *List) recall(servers []Server) {
 			l.place(e)
 		}
 	}
+	for _, p := range present {
+		if !slices.ContainsFunc(servers, func(s Server) bool { return s.Key == p.Key || s.Addr == p.Addr }) {
+			l.dropNamesake(p)
+		}
+	}
 }
