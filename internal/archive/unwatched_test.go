@@ -95,6 +95,37 @@ func TestAKeeperThatStayedOnSparesARestoredOriginTheVouching(t *testing.T) {
 	s.awaitSync()
 }
 
+func TestKeepersThatReturnUndoTheVouchingOnlyIfTheyDisproveIt(t *testing.T) {
+	for name, disproved := range map[string]bool{"an idle run": false, "a run that archived a file": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			s.addFrame(1000)
+			old := s.stopAndCopyOrigin()
+			s.origin.start()
+			s.awaitCheckpointOnKeepers(during(func() {
+				if disproved {
+					s.addFrame(2000)
+				}
+			}).to)
+			for _, h := range append(slices.Clone(s.keepers), s.origin) {
+				h.stop()
+			}
+			time.Sleep(3 * tick)
+			s.origin.cfg.Dir = old
+			s.origin.start()
+			s.await("the origin takes the operator's word", func() bool { return s.origin.origin.Vouch() == nil })
+			for _, h := range s.keepers {
+				h.start()
+			}
+			s.awaitCheckpointOnKeepers(during(func() { s.addFrame(3000) }).to)
+			time.Sleep(3 * tick)
+			s.await("mirrors can sync unless the word was wrong", func() bool {
+				return disproved != (s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus)
+			})
+		})
+	}
+}
+
 func TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) {
 	s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(rollBack)
 	must(t, s.syncsWithoutLaterFile(100*tick))

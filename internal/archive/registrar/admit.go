@@ -35,7 +35,7 @@ var errDecisionsUnknown = errors.New("the origin has been restored or away, and 
 func (r *Registrar) Vouch() {
 	r.endDiskCheck()
 	r.endRecovery()
-	r.resetMemory(r.wholeCatalogue())
+	r.resetMemory(r.wholeCatalogue(), catalogue.Nanos(r.Env.Wall()))
 	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))

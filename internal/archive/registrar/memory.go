@@ -44,6 +44,7 @@ type memory struct {
 	earlier remembered // at the start, or when the operator last vouched
 	now     remembered
 	runs    catalogue.Serials // that were known when earlier was set, or at the last noticeOtherRuns
+	vouched int64             // when the operator last did in this run, in Unix nanoseconds, or zero
 }
 
 // recall must come before the run's first checkpoint.
@@ -61,21 +62,22 @@ func (r *Registrar) recall(note BootNote, folder string) {
 	found.Whole = found.Whole && !r.lostDisk // such a folder may come from another computer
 	found.Paired = found.Paired || r.checkpointer.isPaired()
 	r.memory.note, r.memory.folder = note, folder
-	r.resetMemory(found)
+	r.resetMemory(found, 0)
 	if first {
 		disk.WriteFile(r.FS, notedFile, nil) // if this fails, the next start tries again
 	}
 }
 
-func (r *Registrar) resetMemory(to remembered) {
+func (r *Registrar) resetMemory(to remembered, vouched int64) {
 	r.memory.mu.Lock()
 	defer r.memory.mu.Unlock()
-	r.memory.earlier, r.memory.runs = to, r.Checkpoints.Serials()
+	r.memory.earlier, r.memory.runs, r.memory.vouched = to, r.Checkpoints.Serials(), vouched
 	r.storeMemory(to)
 }
 
 // noticeOtherRuns puts a single origin in doubt when a keeper has brought the checkpoint of a run that the disk did not know.
 // The key has then been used with another folder, for which neither the note nor an upgrade can answer.
+// The operator's word still answers for an earlier run, unless that run archived something which the origin lacked then.
 func (r *Registrar) noticeOtherRuns() {
 	if !r.forgetWholeAfterOtherRun() {
 		return
@@ -85,13 +87,16 @@ func (r *Registrar) noticeOtherRuns() {
 }
 
 func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
-	runs, own, paired := r.Checkpoints.Serials(), r.checkpointer.runID(), r.checkpointer.isPaired()
+	points, own, paired := r.Checkpoints.All(), r.checkpointer.runID(), r.checkpointer.isPaired()
 	m := &r.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for run, serial := range runs {
-		found = found || m.runs[run] == 0 && run != own && !paired
-		m.runs[run] = serial
+	for _, point := range points {
+		vouchedFor := point.To < m.vouched && !point.Heads.Ahead(m.earlier.Heads)
+		if m.runs[point.Run] == 0 && !vouchedFor {
+			found = found || point.Run != own && !paired
+			m.runs[point.Run] = point.Serial
+		}
 	}
 	if found {
 		m.earlier.Whole, m.now.Whole = false, false
