@@ -137,6 +137,9 @@ func TestNoSecondIsCountedByBothOrigins(t *testing.T) {
 		if r.Owed > 100*200 || r.Owed < 100*(200-onAirSpan) || r.Peak.all() != 100 || r.UnknownS < 40+offset || r.Incidents[len(r.Incidents)-1].Kind != Parted {
 			t.Errorf("with an offset of %d s: %+v", offset, r)
 		}
+		if end := r.Incidents[len(r.Incidents)-1].To - began; end < 100 || end >= 100+2*onAirSpan {
+			t.Errorf("with an offset of %d s, the audience is called whole again from second %d", offset, end)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package recap
 import (
 	"cmp"
 	"slices"
+
+	"umbra/internal/tuning"
 )
 
 // A stretch is a span that counts.
@@ -24,13 +26,19 @@ func timeline(records []Record) (kept []stretch) {
 		}
 	}
 	slices.SortFunc(all, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.run, b.run)) })
+	var partedUntil int64
 	for _, s := range all {
 		if len(kept) == 0 || kept[len(kept)-1].to <= s.from {
+			s.contested = s.from < partedUntil
 			kept = append(kept, s)
 			continue
 		}
 		last := &kept[len(kept)-1]
-		contested := last.contested || last.Sums.Owed > 0 && s.Sums.Owed > 0
+		contested := last.contested
+		if last.Sums.Owed > 0 && s.Sums.Owed > 0 {
+			// An origin that gives way has no span for its last seconds, in which it still had its audience.
+			contested, partedUntil = true, max(last.to, s.to)+tuning.CountSeconds
+		}
 		if s.outweighs(*last) {
 			*last = s
 		}
