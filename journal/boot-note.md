@@ -31,6 +31,7 @@ A snapshot with the machine's memory looks like a pause, so it would have to sto
 **A run that the disk does not know voids the note.** A snapshot from before the upgrade looks like the upgrade itself. And an origin that moves away, and back to a computer that stayed on, finds a note that still calls its folder whole.
 In both, any keeper that met the later run has its checkpoint. So a single origin that is brought such a checkpoint is in doubt again, like one with no note.
 If no keeper that answers has met that run, nothing tells the start from an ordinary one. Only the table's second row closes that, at its price, so the case stays with an expected failure.
+At first such a checkpoint also undid the operator's vouching, even if that run had archived nothing. Now it does so only if it names an entry that the origin lacked then, or is from a later time.
 
 **The note made a test fail on its second run.** The first release signed no checkpoints, so its folder was not recognised as an upgrade. A note from a trial on a copy then counted against the real folder, whose stations were refused.
 The test of that release's data passed once after each boot and failed ever after. It now makes the trial and the upgrade itself, in a temporary folder of its own.

@@ -52,3 +52,6 @@ A `.deb` is two tar files in an `ar` archive. The release tool already wrote tar
   The relay now tells its node of these datagrams.
 - Free slots of the small picture are counted only at relays that are in its tree. An idle server is not, so the estimate of who would be dark also counts whole slots.
 - The list and the report's recorder each had a timer. A server that was forgotten within a second of going never reached the report, which failed 3 of 9 runs of the browser's test. One look now serves both.
+- The estimate at first counted only the slots that the commonest kind of viewer can reach. With ten homes and eight phones behind symmetric NATs, it said that nobody needed the one server, and four phones were dark without it.
+  It now compares each kind with the slots in its reach, and said four. Taken slots count too, since the homes left the origin's to the phones.
+- A new server took the lines of all that had gone with its name. Servers from one cloud-init file can all have the same host name, so it now takes one.
