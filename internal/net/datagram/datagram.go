@@ -25,15 +25,22 @@ type Datagram struct {
 	HungUp bool
 }
 
+// Outbox sends datagrams in batches, and keeps the order of those on one path. It is not safe for concurrent use.
+type Outbox interface {
+	// Queue returns room for a datagram, which the caller fills before its next call.
+	Queue(path Path, size int) []byte
+	// Flush sends what was queued.
+	Flush()
+}
+
 // Port sends and receives a program's datagrams. The UDP socket is one, and each further carrier wraps another.
 type Port interface {
 	// Serve hands each batch of datagrams to handle, until the socket is closed. handle may be
 	// called from several goroutines at once, and may change the batch.
 	Serve(handle func([]Datagram)) error
-	// Queue returns room for a datagram, which the caller fills before its next call. Flush sends
-	// what was queued. The caller serialises these two.
-	Queue(path Path, size int) []byte
-	Flush()
+	Outbox
+	// NewOutbox returns one more, for another goroutine to send through. Its Flush may wait a moment for the network card.
+	NewOutbox() Outbox
 	// Write sends one datagram at once, or loses it. Any goroutine may call it.
 	Write(path Path, data []byte)
 }

@@ -34,6 +34,7 @@ type Config struct {
 
 // Port is a datagram.Port that also reaches the addresses which stand for paths indoors. It has the methods of conn.LAN.
 type Port struct {
+	datagram.Outbox
 	cfg     Config
 	name    card.Name
 	ctx     context.Context
@@ -47,14 +48,13 @@ type Port struct {
 	paths   map[netip.AddrPort]*path // by the address that stands for each
 	sources map[netip.AddrPort]*path // by the addresses on the LAN that have shown its token
 	gate    card.Gate
-
-	lost [wire.WideDatagram]byte // owned by the caller of Queue
 }
 
 // New returns a port that does nothing on the LAN until it is asked for a path.
 func New(cfg Config) *Port {
 	p := &Port{cfg: cfg, paths: map[netip.AddrPort]*path{}, sources: map[netip.AddrPort]*path{}}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.Outbox = &outbox{Outbox: cfg.Port, port: p}
 	rand.Read(p.name[:])
 	return p
 }
@@ -123,17 +123,24 @@ func (p *Port) route(to datagram.Path) (datagram.Path, bool) {
 	return way.ends[0], true
 }
 
-// Queue implements datagram.Port.
-func (p *Port) Queue(to datagram.Path, size int) []byte {
-	to, ok := p.route(to)
-	if !ok {
-		return p.lost[:size]
-	}
-	return p.cfg.Port.Queue(to, size)
+// outbox gives the one below it each datagram's real address.
+type outbox struct {
+	datagram.Outbox
+	port *Port
+	lost [wire.WideDatagram]byte
 }
 
-// Flush implements datagram.Port.
-func (p *Port) Flush() { p.cfg.Port.Flush() }
+// NewOutbox implements datagram.Port.
+func (p *Port) NewOutbox() datagram.Outbox { return &outbox{Outbox: p.cfg.Port.NewOutbox(), port: p} }
+
+// Queue implements datagram.Outbox.
+func (o *outbox) Queue(to datagram.Path, size int) []byte {
+	to, ok := o.port.route(to)
+	if !ok {
+		return o.lost[:size]
+	}
+	return o.Outbox.Queue(to, size)
+}
 
 // Write implements datagram.Port.
 func (p *Port) Write(to datagram.Path, data []byte) {

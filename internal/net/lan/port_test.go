@@ -79,6 +79,7 @@ func (s *screen) Serve(handle func([]datagram.Datagram)) error {
 }
 
 func (s *screen) Queue(datagram.Path, int) []byte { panic("the tests use Write") }
+func (s *screen) NewOutbox() datagram.Outbox      { return s }
 func (s *screen) Flush()                          {}
 
 func (s *screen) Write(to datagram.Path, data []byte) {

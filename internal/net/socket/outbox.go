@@ -1,6 +1,10 @@
 package socket
 
-import "slices"
+import (
+	"slices"
+
+	"umbra/internal/net/datagram"
+)
 
 const (
 	maxTrains        = 32 // more than this in one turn are sent early
@@ -20,23 +24,38 @@ func (t *train) takes(size int) bool {
 		len(t.data)+size <= min(maxTrainBytes, maxTrainSegments*t.segment)
 }
 
+// outbox is a datagram.Outbox.
 type outbox struct {
+	socket *Socket
+	sender *sender
+	// patient says that it waits a moment when the system's buffer is full. The socket's own does not, because that would stall receiving too.
+	patient bool
 	trains  [maxTrains]train
 	used    int
-	failure error
 }
 
-// Queue returns room for a datagram of size bytes, size > 0, which the caller
-// fills before its next call. Datagrams on one path keep their order.
-func (s *Socket) Queue(path Path, size int) []byte {
-	t := s.outbox.latest(path)
+func newOutbox(s *Socket, patient bool) *outbox {
+	o := &outbox{socket: s, patient: patient}
+	o.sender = newSender(o)
+	return o
+}
+
+// NewOutbox implements datagram.Port. Only a server needs one, so it also makes room for the reports of a server's children.
+func (s *Socket) NewOutbox() datagram.Outbox {
+	_ = s.conn.SetReadBuffer(serverBufferBytes)
+	return newOutbox(s, true)
+}
+
+// Queue implements datagram.Outbox. size must be over 0.
+func (o *outbox) Queue(path Path, size int) []byte {
+	t := o.latest(path)
 	if t == nil || !t.takes(size) {
-		if s.outbox.used == maxTrains {
-			s.Flush()
+		if o.used == maxTrains {
+			o.Flush()
 		}
-		t = &s.outbox.trains[s.outbox.used]
-		s.outbox.used++
-		s.strangers.noteWrite(path.Remote.Addr())
+		t = &o.trains[o.used]
+		o.used++
+		o.socket.strangers.noteWrite(path.Remote.Addr())
 		*t = train{path: path, segment: size, data: t.data[:0]}
 	}
 	start := len(t.data)
@@ -53,28 +72,37 @@ func (o *outbox) latest(path Path) *train {
 	return nil
 }
 
-// Flush sends what was queued. A datagram that the system refuses is lost like
-// any other; SendFailure says why.
-func (s *Socket) Flush() {
-	if s.outbox.used > 0 {
-		s.outbox.failure = nil
-		for i := range s.outbox.used {
-			s.count(s.outbox.trains[i].data, s.outbox.trains[i].segment)
-		}
-		s.system.send(s.outbox.trains[:s.outbox.used])
-		s.outbox.used = 0
+// Flush implements datagram.Outbox. A datagram that the system refuses is lost like any other; SendFailure says why.
+func (o *outbox) Flush() {
+	if o.used == 0 {
+		return
 	}
+	bytes := 0
+	for i := range o.used {
+		bytes += trainCost(o.trains[i].data, o.trains[i].segment)
+	}
+	o.socket.traffic.Add(int64(bytes))
+	o.socket.failure.Store(nil)
+	o.sender.send(o.trains[:o.used])
+	o.used = 0
 }
 
-// SendFailure returns why the system refused a datagram of the last flush, if
-// it did.
-func (s *Socket) SendFailure() error { return s.outbox.failure }
+func (s *Socket) refused(err error) { s.failure.Store(&err) }
+
+// SendFailure returns why the system refused a datagram of the last flush, if it did.
+func (s *Socket) SendFailure() error {
+	failure := s.failure.Load()
+	if failure == nil {
+		return nil
+	}
+	return *failure
+}
 
 // sendSingly is the way that works everywhere: a call for each datagram.
 func (s *Socket) sendSingly(t *train) {
 	for datagram := range slices.Chunk(t.data, t.segment) {
 		if err := s.write(t.path, datagram); err != nil {
-			s.outbox.failure = err
+			s.refused(err)
 		}
 	}
 }

@@ -27,6 +27,8 @@ const (
 	// kernelBufferBytes covers a pause of a second at a strong relay's rate.
 	// The system may grant less, which only costs repairs.
 	kernelBufferBytes = 4 << 20
+	// serverBufferBytes holds the reports of a full server's children for most of a second.
+	serverBufferBytes = 16 << 20
 	controlBytes      = 192 // room for arrival time, segment size, traffic class and both kinds of local address
 )
 
@@ -44,8 +46,7 @@ type ancillary struct {
 	ip      []byte // the IP layer's messages as they came, which quic-go reads itself
 }
 
-// Socket is safe for concurrent use, except for Queue, Flush and SendFailure,
-// which the caller must serialise.
+// Socket is safe for concurrent use, except for Queue and Flush, which the caller must serialise.
 type Socket struct {
 	conn      *net.UDPConn
 	system    *system
@@ -53,10 +54,11 @@ type Socket struct {
 	traffic   atomic.Int64 // all but what QUIC sends
 	nat64     nat64.Translator
 	strangers *strangers
+	failure   atomic.Pointer[error]  // nil unless the last flush had one
 	diverted  [1 << 8]func(Datagram) // by the first byte
 
 	received []Datagram // owned by Serve
-	outbox   outbox     // owned by the caller of Queue and Flush
+	*outbox             // owned by the caller of Queue and Flush
 
 	shared  *quicConn
 	quic    *quic.Transport
@@ -80,6 +82,7 @@ func Listen(addr string) (*Socket, error) {
 		s.conn.Close()
 		return nil, fmt.Errorf("set up UDP on %s: %w", addr, err)
 	}
+	s.outbox = newOutbox(s, false)
 	s.shared = newQUICConn(s.conn, &s.nat64)
 	s.strangers = s.shared.strangers
 	s.quic = &quic.Transport{Conn: s.shared}
@@ -158,8 +161,10 @@ func (s *Socket) ShareQUICLimit(bytes int) bool {
 // Traffic counts the bytes that have come and gone, IP and UDP headers included.
 func (s *Socket) Traffic() int64 { return s.traffic.Load() + s.shared.traffic.Load() }
 
-func (s *Socket) count(train []byte, segment int) {
-	s.traffic.Add(int64(Cost(len(train), max(1, (len(train)+segment-1)/max(segment, 1)))))
+func (s *Socket) count(train []byte, segment int) { s.traffic.Add(int64(trainCost(train, segment))) }
+
+func trainCost(train []byte, segment int) int {
+	return Cost(len(train), max(1, (len(train)+segment-1)/max(segment, 1)))
 }
 
 // TakeQUICSent returns the bytes that QUIC has sent since the last call.

@@ -22,13 +22,23 @@ type system struct {
 	raw    syscall.RawConn
 	family int
 
-	in  [receiveBatch]messageBuffers
-	out [maxTrains]messageBuffers
+	in        [receiveBatch]messageBuffers
+	inHeaders [receiveBatch]messageHeader
+}
 
-	inHeaders  [receiveBatch]messageHeader
+// sender is one outbox's part of the system.
+type sender struct {
+	outbox     *outbox
+	out        [maxTrains]messageBuffers
 	outHeaders [maxTrains]messageHeader
 	sending    []train
 	sendAll    func(fd uintptr) // made once, because each closure would allocate
+}
+
+func newSender(o *outbox) *sender {
+	y := &sender{outbox: o}
+	y.sendAll = y.sendTrains
+	return y
 }
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -59,7 +69,6 @@ func newSystem(s *Socket) (*system, error) {
 		return nil, err
 	}
 	y := &system{socket: s, raw: raw}
-	y.sendAll = y.sendTrains
 	var optionErr error
 	err = raw.Control(func(descriptor uintptr) {
 		fd := int(descriptor)
@@ -112,7 +121,8 @@ func (y *system) receive(batchDone func()) error {
 	return failure
 }
 
-func (y *system) send(trains []train) {
+func (y *sender) send(trains []train) {
+	s := y.outbox.socket
 	for i := range trains {
 		t, e := &trains[i], &y.out[i]
 		control := e.control[:0]
@@ -122,26 +132,35 @@ func (y *system) send(trains []train) {
 		if t.path.Local.IsValid() {
 			control = appendSource(control, t.path.Local)
 		}
-		y.outHeaders[i] = e.header(t.data, writeAddress(&e.address, y.socket.nat64.Out(t.path.Remote), y.family), len(control))
+		y.outHeaders[i] = e.header(t.data, writeAddress(&e.address, s.nat64.Out(t.path.Remote), s.system.family), len(control))
 	}
 	y.sending = trains
-	if err := y.raw.Control(y.sendAll); err != nil {
-		y.socket.outbox.failure = err
+	if err := s.system.raw.Control(y.sendAll); err != nil {
+		s.refused(err)
 	}
 }
 
-func (y *system) sendTrains(fd uintptr) {
+func (y *sender) sendTrains(fd uintptr) {
 	for next := 0; next < len(y.sending); {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&y.outHeaders[next])), uintptr(len(y.sending)-next), 0, 0, 0)
 		switch errno {
 		case 0:
 			next += int(n)
 		case unix.EAGAIN:
-			return // the uplink is far behind: waiting would stall receiving too
+			if !y.outbox.patient || !awaitRoom(fd) {
+				return // the uplink is far behind
+			}
 		default:
 			// The device cannot segment, the local address has gone, or there is no route.
-			y.socket.sendSingly(&y.sending[next])
+			y.outbox.socket.sendSingly(&y.sending[next])
 			next++
 		}
 	}
+}
+
+// awaitRoom reports whether the network card has soon taken half of the socket's buffer.
+func awaitRoom(fd uintptr) bool {
+	const milliseconds = 10
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, milliseconds)
+	return n > 0 || err == unix.EINTR
 }

@@ -20,7 +20,11 @@ func (y *system) receive(batchDone func()) error {
 	}
 }
 
-func (y *system) send(trains []train) {
+type sender struct{ socket *Socket }
+
+func newSender(o *outbox) *sender { return &sender{o.socket} }
+
+func (y *sender) send(trains []train) {
 	for i := range trains {
 		y.socket.sendSingly(&trains[i])
 	}

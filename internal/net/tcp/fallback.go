@@ -127,32 +127,6 @@ func (p *Port) Blocked() bool {
 	return p.fallback.overTCP
 }
 
-// fallBack handles a datagram while UDP is in doubt, and returns the connection that should carry it, if any. c is the one that there is.
-func (p *Port) fallBack(c *conn, data []byte) *conn {
-	overUDP, test := true, false
-	if p.fallback != nil {
-		if overUDP, test = p.fallback.triesUDP(); wire.IsAsk(data[0]) && len(data) == len(udpTest) {
-			p.fallback.asked()
-		}
-	}
-	if overUDP {
-		copy(p.udp.Queue(p.path, len(data)), data)
-	} else if test {
-		copy(p.udp.Queue(p.path, len(udpTest)), udpTest)
-	}
-	// Short questions only bring counts, and are not answered.
-	if c != nil && !wire.IsSealed(data[0]) && (!wire.IsAsk(data[0]) || len(data) >= len(udpTest)) {
-		c.awaitAnswer()
-	}
-	switch {
-	case p.fallback == nil || !p.fallback.doubtsUDP() || !p.serving.Load():
-		return nil
-	case c == nil && (wire.IsAsk(data[0]) || p.Blocked() && !wire.IsSealed(data[0])): // a lane stays on the carrier that it began on
-		return p.start(p.path.Remote, nil)
-	}
-	return c
-}
-
 func (p *Port) closeDialled() {
 	p.mu.RLock()
 	defer p.mu.RUnlock()

@@ -14,6 +14,7 @@ import (
 type nowhere struct{ datagram.Port }
 
 func (nowhere) Queue(_ datagram.Path, size int) []byte { return make([]byte, size) }
+func (n nowhere) NewOutbox() datagram.Outbox           { return n }
 func (nowhere) Flush()                                 {}
 
 func TestWhenAViewerInMidShowTriesTCP(t *testing.T) {
@@ -37,7 +38,7 @@ func TestWhenAViewerInMidShowTriesTCP(t *testing.T) {
 			p := &peer{Port: New(nowhere{}, netip.AddrPort{}, true)}
 			p.fallback.heardUDP([]datagram.Datagram{{Data: welcome}}, fromOutside)
 			var passed time.Duration
-			for ; passed < never && !p.doubted; passed += step {
+			for ; passed < never && !p.Outbox.(*outbox).doubted; passed += step {
 				if passed < c.asksFor {
 					p.send(netip.AddrPort{}, udpTest)
 				}

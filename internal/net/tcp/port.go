@@ -33,6 +33,7 @@ var places = unit.Places{Total: maxConns, PerHost: maxHostConns, Reserved: maxCo
 
 // Port is a datagram.Port that sends over a TCP connection where a path has one, and otherwise over UDP.
 type Port struct {
+	datagram.Outbox
 	// TLS, if it is set before Serve, takes over each accepted connection that begins with a TLS handshake.
 	TLS func(net.Conn)
 	// OnLAN may be replaced before Serve. Datagrams to and from such a host always go over UDP, and say nothing about the line.
@@ -54,19 +55,12 @@ type Port struct {
 	mu    sync.RWMutex
 	conns map[netip.AddrPort]*conn
 	hosts map[netip.Prefix]int
-
-	// Owned by the caller of Queue: the datagram that it is filling, and where that goes.
-	filling []byte
-	path    datagram.Path
-	buffer  [maxFrame]byte
-	// inTurn says that a datagram has been queued since the last Flush, and doubted is what the fallback said of it.
-	inTurn, doubted bool
-	written         []*conn // since the last Flush
 }
 
 // New wraps a UDP port that is bound to addr. If dials is set, the port turns to TCP when UDP brings no answers.
 func New(udp datagram.Port, addr netip.AddrPort, dials bool) *Port {
 	p := &Port{udp: udp, addr: addr, conns: map[netip.AddrPort]*conn{}, hosts: map[netip.Prefix]int{}}
+	p.Outbox = &outbox{port: p, udp: udp}
 	p.OnLAN = func(netip.Addr) bool { return false }
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	if dials {
@@ -177,48 +171,6 @@ func (p *Port) at(path datagram.Path) *conn {
 		return c
 	}
 	return nil
-}
-
-// Queue implements datagram.Port.
-func (p *Port) Queue(path datagram.Path, size int) []byte {
-	p.finish()
-	if p.OnLAN(path.Remote.Addr()) && p.at(path) == nil {
-		return p.udp.Queue(path, size)
-	}
-	if !p.inTurn { // reading the clock for each datagram would cost a busy relay 2% of its time
-		p.inTurn, p.doubted = true, p.fallback != nil && p.fallback.doubtsUDP()
-	}
-	if !p.doubted && size != len(udpTest) && p.at(path) == nil { // the fallback must see each question
-		return p.udp.Queue(path, size)
-	}
-	p.filling, p.path = p.buffer[:size], path
-	return p.filling
-}
-
-// finish sends on the datagram that the caller of Queue has filled.
-func (p *Port) finish() {
-	data, c := p.filling, (*conn)(nil)
-	if data == nil {
-		return
-	}
-	p.filling = nil
-	if c = p.at(p.path); c == nil || c.dialled {
-		c = p.fallBack(c, data)
-	}
-	if c != nil && c.put(data) {
-		p.written = append(p.written, c)
-	}
-}
-
-// Flush implements datagram.Port.
-func (p *Port) Flush() {
-	p.finish()
-	for _, c := range p.written {
-		c.flush()
-	}
-	clear(p.written)
-	p.written, p.inTurn = p.written[:0], false
-	p.udp.Flush()
 }
 
 // Write implements datagram.Port.

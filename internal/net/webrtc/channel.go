@@ -75,16 +75,15 @@ func (c *channel) seal(record []byte, size int) {
 	c.sealPart(record, size, firstPart|lastPart)
 }
 
-// split returns two records for a datagram.
-func (c *channel) split(data []byte) (halves [2][]byte) {
+// split makes two records of a datagram, each in the room that it is given.
+func (c *channel) split(data []byte, room func(size int) []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, part := range [...][]byte{data[:len(data)/2], data[len(data)/2:]} {
-		halves[i] = make([]byte, channelSize(len(part)))
-		copy(halves[i][channelPrefix:], part)
-		c.sealPart(halves[i], len(part), firstPart>>i)
+		record := room(channelSize(len(part)))
+		copy(record[channelPrefix:], part)
+		c.sealPart(record, len(part), firstPart>>i)
 	}
-	return halves
 }
 
 func (c *channel) sealPart(record []byte, size int, flags byte) {

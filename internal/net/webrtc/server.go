@@ -34,6 +34,7 @@ type Config struct {
 // Server is a datagram.Port that also reaches the browsers which have connected to it.
 type Server struct {
 	Config
+	datagram.Outbox
 	handle   func([]datagram.Datagram)
 	links    table
 	running  sync.WaitGroup
@@ -48,12 +49,6 @@ type Server struct {
 	bindings   *unit.Limiter
 	probers    []netip.Addr
 	introduced introductions
-
-	// Owned by the caller of Queue: the datagram that it is filling, and the link that it goes through.
-	filling []byte
-	packet  []byte // around filling, or nil if that is aside
-	through *link
-	aside   [wire.WideDatagram]byte
 }
 
 // New returns a server that does nothing before Serve.
@@ -64,6 +59,7 @@ func New(cfg Config) *Server {
 		hosts:    gate.NewHosts(hostHandshakes),
 		bindings: unit.NewLimiter(totalBindings, totalBindings),
 	}
+	s.Outbox = &outbox{server: s, below: cfg.Port}
 	s.LimitHandshakes(math.MaxInt64)
 	return s
 }
@@ -103,50 +99,6 @@ func (s *Server) receive(batch []datagram.Datagram) {
 	if len(kept) > 0 {
 		s.handle(kept)
 	}
-}
-
-// Queue implements datagram.Port. A packet is sealed where it lies in the outbox, so that trains stay whole.
-func (s *Server) Queue(path datagram.Path, size int) []byte {
-	s.finish()
-	l := s.links.opened(path)
-	if l == nil {
-		return s.Port.Queue(path, size)
-	}
-	if size > wire.MaxDatagram {
-		return s.aside[:size] // it is lost, as on any path that is too narrow for it
-	}
-	if s.through = l; l.mustSplit(size) {
-		s.packet, s.filling = nil, s.aside[:size]
-	} else {
-		total, prefix := l.wrapping(size)
-		s.packet = s.Port.Queue(l.path, total)
-		s.filling = s.packet[prefix:][:size]
-	}
-	return s.filling
-}
-
-// finish wraps the datagram that the caller of Queue has filled.
-func (s *Server) finish() {
-	l, added := s.through, len(s.packet)-len(s.filling)
-	if l == nil {
-		return
-	}
-	s.through = nil
-	if l.noteSent(s.filling); s.packet != nil {
-		l.seal(s.packet, len(s.filling))
-	} else {
-		added += headerBytes
-		for _, half := range l.channel.split(s.filling) {
-			added += copy(s.Port.Queue(l.path, len(half)), half)
-		}
-	}
-	s.overhead.Add(int64(added))
-}
-
-// Flush implements datagram.Port.
-func (s *Server) Flush() {
-	s.finish()
-	s.Port.Flush()
 }
 
 // Write implements datagram.Port.
