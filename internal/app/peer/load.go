@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/net/lane"
+	"umbra/internal/net/transport"
 )
 
 const (
@@ -44,4 +45,9 @@ func (l *load) take(now time.Time) (busy, span time.Duration) {
 		return 0, 0
 	}
 	return min(busy, span), span
+}
+
+// bottleneck returns the busy time of whatever runs out first: the node, which runs on one core at a time, the busiest worker, or all the cores together.
+func bottleneck(node time.Duration, workers transport.Effort, cores int) time.Duration {
+	return max(node, workers.Most, (node-workers.Waited+workers.All)/time.Duration(cores))
 }

@@ -4,6 +4,9 @@
 // socket's reader, the alarm, an encoder, a request) takes the lock and runs
 // one turn: the event, the node's Advance, and one batch of sends. So a
 // datagram costs one wake-up and no hand-over between goroutines.
+//
+// Only a peer with many lanes differs: it runs the node at most once in
+// crowdedTurn, and transport.Workers seal and send for it on the other cores.
 package peer
 
 import (
@@ -14,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -36,6 +40,8 @@ const (
 	// exact on a busy machine. maxBackdate limits that, so that after a long pause
 	// the node does not take old packets for live ones.
 	maxBackdate = 20 * time.Millisecond
+	// crowdedTurn gathers enough of a server's packets to be worth waking its workers. The pacer makes up for the wait.
+	crowdedTurn = time.Millisecond
 	// maxHandOver bounds the wait for children to move. It is a little over the node's own limit.
 	maxHandOver = 4 * time.Second
 )
@@ -82,10 +88,12 @@ type Peer struct {
 	mu          sync.Mutex // guards all below, and the socket's outbox
 	node        tree.Node
 	endpoint    *transport.Endpoint
+	workers     *transport.Workers
 	filter      Filter // usually nil
 	clock       *clock.Clock
 	load        load
 	now         unit.Instant // the latest time given to the node
+	advancedAt  unit.Instant // when the node last ran
 	armed       unit.Instant // when the alarm rings; zero once it has
 	spare       unit.Rate    // the upload that live traffic leaves over, which is QUIC's limit
 	recentSpare RecentMean   // of spare, which drops briefly whenever slices wait to be sent
@@ -117,6 +125,7 @@ func New(cfg Config) (*Peer, error) {
 		clock:      clock.New(cfg.Wall),
 	}
 	p.endpoint = transport.NewEndpoint(cfg.Key, cfg.Broadcast, p.carriers)
+	p.workers = transport.NewWorkers(p.endpoint, p.carriers.NewOutbox)
 	if p.alarm, err = newAlarm(); err != nil {
 		return nil, err
 	}
@@ -158,6 +167,7 @@ func (p *Peer) Run(ctx context.Context) error {
 
 	p.mu.Lock()
 	p.stopped = true
+	p.workers.Stop()
 	p.mu.Unlock()
 	p.alarm.close()
 	ringing.Wait()
@@ -279,7 +289,27 @@ func (p *Peer) receive(batch []socket.Datagram) {
 		})
 	}
 	p.now = max(p.now, now)
-	p.advance()
+	if earliest := p.earliestTurn(); p.now >= earliest {
+		p.advance()
+	} else if !p.stopped {
+		p.arm(min(cmp.Or(p.armed, earliest), earliest))
+	}
+}
+
+// earliestTurn returns when datagrams or the alarm may next run the node.
+func (p *Peer) earliestTurn() unit.Instant {
+	if !p.workers.Crowded() {
+		return 0
+	}
+	return p.advancedAt.Add(crowdedTurn)
+}
+
+// arm sets the alarm. It also moves it to a later time, because a needless wake-up costs more than that call.
+func (p *Peer) arm(at unit.Instant) {
+	if at != p.armed {
+		p.armed = at
+		p.alarm.set(min(at.Sub(p.clock.Peek()), time.Hour))
+	}
 }
 
 // read returns the node's time. If the computer has slept, it tells the node.
@@ -305,15 +335,12 @@ func (p *Peer) advance() {
 	if p.filter != nil {
 		next = min(next, p.filter.Advance(p.now))
 	}
+	p.workers.Flush()
 	p.carriers.Flush()
 	p.countWork(began, p.endpoint.Counters.Sent != sent)
 
-	// The alarm is also moved to a later time, because a needless wake-up costs more than that call.
-	if next != p.armed {
-		p.armed = next
-		now := p.clock.Peek()
-		p.alarm.set(min(next.Sub(now), time.Hour))
-	}
+	p.advancedAt = p.now
+	p.arm(max(next, p.earliestTurn()))
 	p.carriers.LimitHandshakes(p.node.HandshakeRate())
 	spare := p.node.SpareRate()
 	if p.resting && p.node.Done() {
@@ -337,7 +364,10 @@ func (p *Peer) countWork(began time.Time, sent bool) {
 		p.load.count(began, now)
 	}
 	busy, span := p.load.take(now)
-	if span != 0 {
-		p.node.Worked(busy, span)
+	if span == 0 {
+		return
 	}
+	cores := runtime.GOMAXPROCS(0)
+	p.node.Worked(min(bottleneck(busy, p.workers.TakeEffort(), cores), span), span)
+	p.workers.Fit(cores)
 }

@@ -6,6 +6,7 @@ package transport
 import (
 	"bytes"
 	"crypto/ed25519"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -54,10 +55,13 @@ type Counters struct {
 type Endpoint struct {
 	Counters Counters
 
-	out        Outbox
+	sealer
+	// delegate, if it is not nil, takes what would go to the sealer.
+	delegate   func(*keys, datagram.Path, *wire.Packet)
 	handshaker *handshaker
 	sessions   map[wire.ConnID]*session
-	unproven   []*session // accepted sessions, oldest first
+	byAddr     map[netip.AddrPort][]*session // those that are proven, by their path
+	unproven   []*session                    // accepted sessions, oldest first
 	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
 	dials, accepts *gate.Gate
 
@@ -65,21 +69,19 @@ type Endpoint struct {
 	mtu    mtu.Watch
 	dial   *wire.Dial // set while one is being handled
 
-	// Reused, so that a datagram makes no garbage.
-	received, sending wire.Packet
-	encoded           []byte
+	received wire.Packet // reused, so that a datagram makes no garbage
 }
 
 // NewEndpoint returns the endpoint of the holder of key. Only endpoints of the
 // same broadcast can complete a handshake with each other.
 func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox) *Endpoint {
 	return &Endpoint{
-		out:        out,
+		sealer:     newSealer(out),
 		handshaker: newHandshaker(key, broadcast),
 		dials:      gate.New(totalHandshakes, hostHandshakes),
 		accepts:    gate.New(leastHandshakes, hostHandshakes),
 		sessions:   map[wire.ConnID]*session{},
-		encoded:    make([]byte, 0, wire.WideDatagram),
+		byAddr:     map[netip.AddrPort][]*session{},
 	}
 }
 
@@ -139,7 +141,7 @@ func (e *Endpoint) openSealed(now time.Time, d datagram.Datagram, p *wire.Packet
 	if !s.history.Complete(p) {
 		return false
 	}
-	s.path = d.Path
+	e.setPath(s, d.Path)
 	if p.Msg == nil && p.Data.Whole() {
 		p.Data.Bytes = bytes.Clone(p.Data.Bytes) // the node keeps it
 	}
@@ -219,14 +221,11 @@ func (e *Endpoint) sendSealed(p *wire.Packet) {
 	}
 	path := s.path
 	path.Remote = p.Addr
-	for i := range p.Datagrams() {
-		e.sending = p.Cut(i, 1)
-		if !s.claim(e.sending.Num) {
-			continue
-		}
-		e.encoded = e.sending.Append(e.encoded[:0])
-		s.seal(e.out.Queue(path, len(e.encoded)+wire.TagSize), e.encoded, e.sending.Num)
-		e.Counters.Sent++
+	e.Counters.Sent += uint64(p.Datagrams())
+	if e.delegate != nil {
+		e.delegate(s.keys, path, p)
+	} else {
+		e.seal(s.keys, path, p)
 	}
 }
 
@@ -274,6 +273,7 @@ func (e *Endpoint) accepting(local, remote wire.ConnID) *session {
 // Forget drops a lane's keys.
 func (e *Endpoint) Forget(local wire.ConnID) {
 	if s := e.sessions[local]; s != nil {
+		e.setPath(s, datagram.Path{})
 		s.keys = nil // the unproven list may still point to s
 		delete(e.sessions, local)
 	}

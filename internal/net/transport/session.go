@@ -29,10 +29,14 @@ type session struct {
 }
 
 type keys struct {
-	out, in        cipher.AEAD
-	sent, received replayFilter
-	history        wire.History
-	nonce          [12]byte
+	// These belong to the lane's sealer, which may run on another goroutine.
+	out  cipher.AEAD
+	sent replayFilter
+
+	in       cipher.AEAD
+	received replayFilter
+	history  wire.History
+	nonce    nonce
 }
 
 func newKeys(out, in *noise.CipherState) *keys { return &keys{out: gcm(out), in: gcm(in)} }
@@ -56,9 +60,12 @@ func must[T any](value T, err error) T {
 
 func (s *session) keyed() bool { return s.keys != nil }
 
-func (k *keys) nonceFor(number uint32) []byte {
-	binary.BigEndian.PutUint32(k.nonce[8:], number)
-	return k.nonce[:]
+// nonce is room for one. It is kept, so that a datagram makes no garbage.
+type nonce [12]byte
+
+func (n *nonce) of(number uint32) []byte {
+	binary.BigEndian.PutUint32(n[8:], number)
+	return n[:]
 }
 
 // claim reports whether number may be sealed, and uses it up. A repeated nonce
@@ -71,12 +78,6 @@ func (k *keys) claim(number uint32) bool {
 	return true
 }
 
-// seal writes encoded, under a claimed number, to out, which is a tag longer.
-func (k *keys) seal(out, encoded []byte, number uint32) {
-	copy(out, encoded[:wire.HeaderSize])
-	k.out.Seal(out[:wire.HeaderSize], k.nonceFor(number), encoded[wire.HeaderSize:], encoded[:wire.HeaderSize])
-}
-
 // open decrypts a datagram in place, once, and returns its whole number.
 func (s *session) open(datagram []byte, low uint16) (number uint32, ok bool) {
 	if !s.keyed() {
@@ -86,7 +87,7 @@ func (s *session) open(datagram []byte, low uint16) (number uint32, ok bool) {
 		return 0, false
 	}
 	header, body := datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
-	if _, err := s.in.Open(body[:0], s.nonceFor(number), body, header); err != nil {
+	if _, err := s.in.Open(body[:0], s.nonce.of(number), body, header); err != nil {
 		return 0, false
 	}
 	s.received.accept(uint64(number))

@@ -1,0 +1,165 @@
+//go:build !js
+
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// lanesPerWorker is about what the slowest computer's core feeds. With under twice as many, no worker runs.
+	lanesPerWorker = 64
+	// batchPackets is what one system call sends. A worker starts on so many while the node is still choosing the rest.
+	batchPackets = 32
+	// maxBatches wait for one worker, which is about 20 ms of its time. The node then waits, as it would if it sent them itself.
+	maxBatches = 48
+)
+
+// Workers seal and send for an Endpoint with many lanes, on several cores. Each lane belongs to one worker, so its
+// datagrams keep their order. Workers is called only by whoever may call the Endpoint. See journal/filling-a-server.md.
+type Workers struct {
+	endpoint  *Endpoint
+	newOutbox func() datagram.Outbox
+
+	workers []*worker
+	running sync.WaitGroup
+	waited  time.Duration
+}
+
+// NewWorkers starts none before Flush.
+func NewWorkers(e *Endpoint, newOutbox func() datagram.Outbox) *Workers {
+	return &Workers{endpoint: e, newOutbox: newOutbox}
+}
+
+type worker struct {
+	filling *batch // owned by the Endpoint's caller; nil if there is nothing to hand over
+	batches chan *batch
+	busy    atomic.Int64 // a time.Duration
+}
+
+type batch struct {
+	jobs     []job
+	messages []byte
+}
+
+var spareBatches = sync.Pool{New: func() any { return &batch{jobs: make([]job, 0, batchPackets)} }}
+
+// job is one packet. A message is encoded already, since it may point into the node. A slice's bytes never change.
+type job struct {
+	keys    *keys
+	path    datagram.Path
+	packet  wire.Packet
+	message []byte
+}
+
+// Crowded reports whether the endpoint has enough lanes for workers.
+func (ws *Workers) Crowded() bool { return ws.endpoint.Sessions() >= 2*lanesPerWorker }
+
+func (ws *Workers) take(k *keys, path datagram.Path, p *wire.Packet) {
+	w := ws.workers[uint32(p.Local)%uint32(len(ws.workers))]
+	if w.filling == nil {
+		w.filling = spareBatches.Get().(*batch)
+	}
+	b := w.filling
+	var message []byte
+	if p.Msg != nil {
+		start := len(b.messages)
+		b.messages = p.Append(b.messages)
+		message = b.messages[start:]
+	}
+	b.jobs = append(b.jobs, job{k, path, *p, message})
+	if len(b.jobs) == batchPackets {
+		ws.handOver(w)
+	}
+}
+
+func (ws *Workers) handOver(w *worker) {
+	if w.filling == nil {
+		return
+	}
+	select {
+	case w.batches <- w.filling:
+	default:
+		began := time.Now()
+		w.batches <- w.filling
+		ws.waited += time.Since(began)
+	}
+	w.filling = nil
+}
+
+// Flush has the workers send all that the endpoint has been given.
+func (ws *Workers) Flush() {
+	for _, w := range ws.workers {
+		ws.handOver(w)
+	}
+}
+
+// Fit starts or stops workers, to suit the endpoint's lanes and so many cores.
+func (ws *Workers) Fit(cores int) {
+	have, want := len(ws.workers), min(cores, ws.endpoint.Sessions()/lanesPerWorker)
+	if want <= max(have, 1) && have <= min(2*want, cores) {
+		return
+	}
+	ws.Stop() // lanes change hands, so all must have left first
+	if want < 2 {
+		return
+	}
+	for range want {
+		w, out := &worker{batches: make(chan *batch, maxBatches)}, ws.newOutbox()
+		ws.workers = append(ws.workers, w)
+		ws.running.Go(func() { w.run(out) })
+	}
+	ws.endpoint.delegate = ws.take
+}
+
+// Stop returns once the workers have sent what they had, and have ended. The endpoint then seals for itself.
+func (ws *Workers) Stop() {
+	ws.Flush()
+	for _, w := range ws.workers {
+		close(w.batches)
+	}
+	ws.running.Wait()
+	ws.workers, ws.endpoint.delegate = nil, nil
+}
+
+// Effort is the time that sending on workers has taken.
+type Effort struct {
+	// All is that of the workers together, and Most that of the busiest.
+	All, Most time.Duration
+	// Waited is how long the endpoint's caller has waited for them.
+	Waited time.Duration
+}
+
+// TakeEffort returns the effort since the last call.
+func (ws *Workers) TakeEffort() (e Effort) {
+	for _, w := range ws.workers {
+		busy := time.Duration(w.busy.Swap(0))
+		e.All, e.Most = e.All+busy, max(e.Most, busy)
+	}
+	e.Waited, ws.waited = ws.waited, 0
+	return e
+}
+
+func (w *worker) run(out datagram.Outbox) {
+	s := newSealer(out)
+	for b := range w.batches {
+		began := time.Now()
+		for i := range b.jobs {
+			if j := &b.jobs[i]; j.message != nil {
+				s.sealEncoded(j.keys, j.path, j.message, j.packet.Num)
+			} else {
+				s.seal(j.keys, j.path, &j.packet)
+			}
+		}
+		out.Flush()
+		clear(b.jobs)
+		b.jobs, b.messages = b.jobs[:0], b.messages[:0]
+		spareBatches.Put(b)
+		w.busy.Add(int64(time.Since(began)))
+	}
+}
