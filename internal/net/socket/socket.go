@@ -173,6 +173,7 @@ func (s *Socket) TakeQUICSent() int { return int(s.shared.limiter.sent.Swap(0)) 
 // Close ends Serve and every QUIC connection.
 func (s *Socket) Close() error {
 	s.closed.Store(true)
+	s.system.closeTwins()
 	var err error
 	if s.shared.inUse.Load() {
 		err = s.quic.Close()

@@ -3,9 +3,11 @@
 package socket
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -22,6 +24,9 @@ type system struct {
 	raw    syscall.RawConn
 	family int
 
+	mu    sync.Mutex
+	twins []*os.File
+
 	in        [receiveBatch]messageBuffers
 	inHeaders [receiveBatch]messageHeader
 }
@@ -29,6 +34,7 @@ type system struct {
 // sender is one outbox's part of the system.
 type sender struct {
 	outbox     *outbox
+	raw        syscall.RawConn
 	out        [maxTrains]messageBuffers
 	outHeaders [maxTrains]messageHeader
 	sending    []train
@@ -36,7 +42,10 @@ type sender struct {
 }
 
 func newSender(o *outbox) *sender {
-	y := &sender{outbox: o}
+	y := &sender{outbox: o, raw: o.socket.system.raw}
+	if o.patient {
+		y.raw = cmp.Or(o.socket.system.openTwin(), y.raw)
+	}
 	y.sendAll = y.sendTrains
 	return y
 }
@@ -135,14 +144,14 @@ func (y *sender) send(trains []train) {
 		y.outHeaders[i] = e.header(t.data, writeAddress(&e.address, s.nat64.Out(t.path.Remote), s.system.family), len(control))
 	}
 	y.sending = trains
-	if err := s.system.raw.Control(y.sendAll); err != nil {
+	if err := y.raw.Control(y.sendAll); err != nil {
 		s.refused(err)
 	}
 }
 
 func (y *sender) sendTrains(fd uintptr) {
 	for next := 0; next < len(y.sending); {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&y.outHeaders[next])), uintptr(len(y.sending)-next), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&y.outHeaders[next])), uintptr(len(y.sending)-next), unix.MSG_DONTWAIT, 0, 0)
 		switch errno {
 		case 0:
 			next += int(n)

@@ -20,6 +20,8 @@ func (y *system) receive(batchDone func()) error {
 	}
 }
 
+func (*system) closeTwins() {}
+
 type sender struct{ socket *Socket }
 
 func newSender(o *outbox) *sender { return &sender{o.socket} }

@@ -26,9 +26,10 @@ type Workers struct {
 	endpoint  *Endpoint
 	newOutbox func() datagram.Outbox
 
-	workers []*worker
-	running sync.WaitGroup
-	waited  time.Duration
+	outboxes []datagram.Outbox // kept for later workers, since they last as long as the port
+	workers  []*worker
+	running  sync.WaitGroup
+	waited   time.Duration
 }
 
 // NewWorkers starts none before Flush.
@@ -109,8 +110,11 @@ func (ws *Workers) Fit(cores int) {
 	if want < 2 {
 		return
 	}
-	for range want {
-		w, out := &worker{batches: make(chan *batch, maxBatches)}, ws.newOutbox()
+	for len(ws.outboxes) < want {
+		ws.outboxes = append(ws.outboxes, ws.newOutbox())
+	}
+	for _, out := range ws.outboxes[:want] {
+		w := &worker{batches: make(chan *batch, maxBatches)}
 		ws.workers = append(ws.workers, w)
 		ws.running.Go(func() { w.run(out) })
 	}
