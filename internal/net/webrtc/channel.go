@@ -3,10 +3,11 @@ package webrtc
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 	"math/rand/v2"
 	"sync"
 
-	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
 	"umbra/internal/net/wire"
 )
@@ -57,10 +58,34 @@ type channel struct {
 	parts []byte
 }
 
-func newChannel(state *dtls.State) (*channel, error) {
-	r, err := newRecords(state)
+func newChannel(r *records) *channel {
 	first := rand.Uint32() | 1
-	return &channel{records: r, first: first, sent: first - 1}, err
+	return &channel{records: r, first: first, sent: first - 1}
+}
+
+// record seals a body that is not the channel's own.
+func (c *channel) record(kind byte, body []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	record := make([]byte, recordPrefix+len(body)+recordTagSize)
+	copy(record[recordPrefix:], body)
+	c.records.seal(kind, record)
+	return record
+}
+
+// opened yields the kind and the body of each authentic record in a datagram that is not the channel's own. It changes data.
+func (c *channel) opened(data []byte) iter.Seq2[byte, []byte] {
+	return func(yield func(byte, []byte) bool) {
+		records, _ := recordlayer.UnpackDatagram(data) // a malformed one has none
+		for _, record := range records {
+			c.mu.Lock()
+			body := c.records.open(record)
+			c.mu.Unlock()
+			if body != nil && !yield(record[0], body) {
+				return
+			}
+		}
+	}
 }
 
 func padded(size int) int { return (size + 3) &^ 3 }
@@ -103,7 +128,7 @@ func (c *channel) sealPacket(record []byte) {
 	binary.BigEndian.PutUint32(packet, sctpPort<<16|sctpPort)
 	binary.BigEndian.PutUint64(packet[4:], uint64(c.tag)<<32)
 	binary.LittleEndian.PutUint32(packet[8:], crc32.Checksum(packet, castagnoli))
-	c.records.seal(record)
+	c.records.seal(dataRecord, record)
 }
 
 // outcome is what a record from the browser has brought.

@@ -2,15 +2,10 @@ package webrtc
 
 import (
 	"bytes"
-	"context"
-	"net"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"github.com/pion/dtls/v3"
-	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
-	"github.com/pion/logging"
-	"github.com/pion/transport/v5/packetio"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 )
 
 const (
@@ -18,103 +13,128 @@ const (
 	handshakeTimeout = 6 * time.Second
 	// repeatFlightAfter is over most round trips. DTLS's own second would lose the dial.
 	repeatFlightAfter = 300 * time.Millisecond
-	// maxInboxBytes bounds the DTLS records that wait for a link's goroutine.
-	maxInboxBytes = 64 << 10
 )
 
-// silent keeps pion from logging what strangers can provoke.
-var silent = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+// handshake sends and repeats a link's flights, until the browser shows that it has the keys. It is safe for concurrent use.
+//
+// pion/dtls's own client took four times as long, mostly for its goroutines and its garbage. See journal/filling-a-server.md.
+type handshake struct {
+	link *link
 
-// run shakes hands. A link for datagrams then keeps only the keys, so it has no goroutine and no buffers.
-func (l *link) run() {
-	p := l.pipe.Load()
-	defer l.pipe.Store(nil)
-	conn, err := l.handshake(p)
+	mu        sync.Mutex
+	flights   flights
+	hello     []byte // the last ClientHello, until the browser answers it
+	answering bool   // the browser's flight is whole
+	repeats   int
+	timer     *time.Timer
+}
+
+func (h *handshake) begin() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.flights.begin(h.link.mode.usesRTP())
+	h.timer = time.AfterFunc(repeatFlightAfter, h.repeat)
+	h.hello = h.send()
+}
+
+// send returns the datagram that it has sent.
+func (h *handshake) send() []byte {
+	flight := h.flights.datagram()
+	if h.link.keyed.Load() {
+		flight = append(flight, h.link.channel.record(handshakeRecord, h.flights.finished)...)
+	}
+	h.link.write(h.link.path, flight)
+	h.timer.Reset(repeatFlightAfter)
+	return flight
+}
+
+func (h *handshake) repeat() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.repeats++
+	switch l := h.link; {
+	case l.proven.Load() || l.ctx.Err() != nil:
+		l.handshake.Store(nil)
+	case h.repeats >= int(handshakeTimeout/repeatFlightAfter):
+		l.server.links.remove(l)
+	default:
+		h.send()
+	}
+}
+
+// repeatHello runs after each check, because a browser may drop what comes before it has chosen its path.
+func (h *handshake) repeatHello() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.hello != nil {
+		h.link.write(h.link.path, h.hello)
+	}
+}
+
+// take handles a datagram from the browser.
+//
+// A browser seals nothing before it has checked this end's Finished, which covers all that both have said.
+// So anything under the new keys ends the handshake, even if the browser's own Finished is lost or late.
+func (h *handshake) take(data []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.link
+	switch {
+	case l.proven.Load() || h.timer == nil:
+	case l.keyed.Load() && h.authentic(bytes.Clone(data)):
+		h.timer.Stop()
+		l.establish()
+	case !isRTP(data):
+		l.earn(len(data))
+		h.hello = nil
+		h.takeRecords(data)
+	}
+}
+
+// authentic reports whether some of a datagram is sealed with the link's keys. It changes data.
+func (h *handshake) authentic(data []byte) bool {
+	if isRTP(data) {
+		return h.link.mode == rtpOnly && h.link.rtp.open(data) != nil
+	}
+	for range h.link.channel.opened(data) {
+		return true
+	}
+	return false
+}
+
+func (h *handshake) takeRecords(data []byte) {
+	l := h.link
+	records, _ := recordlayer.UnpackDatagram(data) // a malformed one has none
+	for _, record := range records {
+		switch plain := record[3]|record[4] == 0; {
+		case plain && record[0] == alertRecord:
+			l.server.links.remove(l)
+		case plain && record[0] == handshakeRecord && !h.answering:
+			h.flights.heard.add(record[recordHeaderSize:])
+		}
+	}
+	if !h.answering && h.flights.heard.flight() != nil {
+		h.answering = true
+		l.server.running.Go(h.answer) // its arithmetic would hold the socket's reader up
+	}
+}
+
+func (h *handshake) answer() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.link
+	keys, err := h.flights.answer()
+	if keys != nil && l.mode.usesRTP() {
+		l.rtp, err = newRTPSession(keys)
+	}
 	if err != nil {
 		l.server.links.remove(l)
 		return
 	}
-	if l.mode == reliable {
-		defer l.server.links.remove(l)
-		defer conn.Close()
-		defer context.AfterFunc(l.ctx, func() { conn.Close() })()
-		l.serveStream(conn)
-		return
+	h.answering = keys != nil
+	if keys != nil {
+		l.channel = newChannel(newRecords(keys))
+		l.keyed.Store(true)
 	}
-	p.muted.Store(true) // or the browser would be told that the connection has closed
-	conn.Close()
-	l.carries.Store(l.mode == rtpOnly)
-	l.keyed.Store(true)
-	l.takeEarly()
-}
-
-func (l *link) handshake(p *pipe) (*dtls.Conn, error) {
-	options := []dtls.ClientOption{
-		dtls.WithCertificates(certificate()),
-		dtls.WithInsecureSkipVerify(true), // a browser proves who it is in the lane's handshake
-		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
-		dtls.WithEllipticCurves(elliptic.P256),
-		dtls.WithFlightInterval(repeatFlightAfter),
-		dtls.WithDisableRetransmitBackoff(true),
-		dtls.WithLoggerFactory(silent),
-	}
-	usesRTP := l.mode == rtpOnly || l.mode == rtpDown
-	if usesRTP {
-		options = append(options, dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM))
-	}
-	conn, err := dtls.ClientWithOptions(p, p.LocalAddr(), options...)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
-	defer cancel()
-	err = conn.HandshakeContext(ctx)
-	state, _ := conn.ConnectionState()
-	if err == nil {
-		l.channel, err = newChannel(&state)
-	}
-	if err == nil && usesRTP {
-		l.rtp, err = newRTPSession(&state)
-	}
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	l.proven.Store(true)
-	return conn, nil
-}
-
-// pipe is a link's share of the port, as pion/dtls sees it.
-type pipe struct {
-	*packetio.Buffer
-	link           *link
-	started, muted atomic.Bool
-}
-
-func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
-	n, _, err := p.Read(b, nil)
-	return n, p.LocalAddr(), err
-}
-
-func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	if !p.started.Swap(true) {
-		p.link.hello.Store(new(bytes.Clone(b)))
-	}
-	if !p.muted.Load() {
-		p.link.write(p.link.path, b)
-	}
-	return len(b), nil
-}
-
-// anywhere stands for both ends of a pipe.
-var anywhere = &net.UDPAddr{}
-
-func (p *pipe) LocalAddr() net.Addr              { return anywhere }
-func (p *pipe) SetDeadline(t time.Time) error    { return p.SetReadDeadline(t) }
-func (p *pipe) SetWriteDeadline(time.Time) error { return nil }
-
-func newPipe(l *link) *pipe {
-	p := &pipe{Buffer: packetio.NewBuffer(), link: l}
-	p.SetLimitSize(maxInboxBytes)
-	return p
+	h.send()
 }

@@ -41,6 +41,8 @@ const (
 	probeOnly   mode = 'p' // nothing: the check only pays for the answers to plain STUN requests
 )
 
+func (m mode) usesRTP() bool { return m == rtpOnly || m == rtpDown }
+
 // token is a browser's random name for one connection.
 type token [15]byte
 
@@ -119,10 +121,12 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 	l.unheard.Store(0)
 	l.earn(len(m.Raw))
 	l.write(path, bindingSuccess(m, path, stun.NewShortTermIntegrity(icePassword), stun.Fingerprint))
-	if fresh {
-		s.running.Go(l.run)
-	} else {
-		l.repeatHello()
+	switch h := l.handshake.Load(); {
+	case h == nil:
+	case fresh:
+		h.begin()
+	default:
+		h.repeatHello()
 	}
 }
 

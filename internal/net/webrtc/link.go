@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/transport/v5/packetio"
+
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
 const (
-	// maxEarly is how many packets wait for the handshake's goroutine to make their keys.
-	maxEarly = 6
 	// headerBytes is what IPv6 and UDP add to a datagram.
 	headerBytes = 48
 	// leastMTU is IPv6's, which many tunnels have for IPv4 too.
@@ -35,14 +35,13 @@ type link struct {
 	proven atomic.Bool
 	credit atomic.Int32
 
-	pipe  atomic.Pointer[pipe]   // nil once DTLS is no longer needed
-	hello atomic.Pointer[[]byte] // the ClientHello, until the browser answers it
+	handshake atomic.Pointer[handshake] // nil once it is over
 
 	keyed   atomic.Bool // set after the next two, of which RTP is used for sending if it is there
 	rtp     *rtpSession
 	channel *channel
-	carries atomic.Bool // the browser can take datagrams
-	early   chan []byte // what came right behind the browser's last handshake message
+	carries atomic.Bool      // the browser can take datagrams
+	inbox   *packetio.Buffer // a reliable channel's packets; set before proven
 
 	// Sweeps since the browser was heard, and since it was sent part of the stream.
 	unheard, unstreamed atomic.Int32
@@ -52,9 +51,9 @@ type link struct {
 const streamedWithin = 3
 
 func newLink(s *Server, now time.Time, path datagram.Path, r request) *link {
-	l := &link{request: r, server: s, path: path, began: now, early: make(chan []byte, maxEarly)}
+	l := &link{request: r, server: s, path: path, began: now}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	l.pipe.Store(newPipe(l))
+	l.handshake.Store(&handshake{link: l})
 	l.unstreamed.Store(streamedWithin)
 	return l
 }
@@ -82,24 +81,36 @@ func (l *link) write(path datagram.Path, data []byte) {
 	l.server.write(path, data)
 }
 
-// repeatHello runs after each check, because a browser may drop what comes before it has chosen its path.
-func (l *link) repeatHello() {
-	if hello := l.hello.Load(); hello != nil {
-		l.write(l.path, *hello)
+// establish ends the handshake.
+func (l *link) establish() {
+	if l.mode == reliable {
+		l.inbox = packetio.NewBuffer()
+		l.inbox.SetLimitSize(maxInboxBytes)
+	}
+	l.proven.Store(true)
+	l.handshake.Store(nil)
+	switch l.mode {
+	case rtpOnly:
+		l.carries.Store(true)
+	case reliable:
+		l.server.running.Go(l.runStream)
 	}
 }
 
 // receive takes a DTLS or RTP datagram, and appends what it holds for the lanes to a batch.
 func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagram.Datagram {
-	isRTP := d.Data[0] >= 0x80
-	if !l.keyed.Load() {
-		l.beforeKeys(d.Data, isRTP)
-		return batch
+	h := l.handshake.Load()
+	if h != nil {
+		h.take(d.Data)
 	}
 	var o outcome
-	if !isRTP {
+	switch {
+	case !l.proven.Load():
+	case l.mode == reliable:
+		o.closed = l.takeForStream(d.Data)
+	case !isRTP(d.Data):
 		o = l.channel.receive(d.Data)
-	} else if l.mode == rtpOnly {
+	case l.mode == rtpOnly:
 		o.messages = [][]byte{l.rtp.open(d.Data)}
 	}
 	if o.answer != nil {
@@ -122,38 +133,6 @@ func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagra
 		batch = append(batch, datagram.Datagram{Path: d.Path, Data: ping, HungUp: true})
 	}
 	return batch
-}
-
-// beforeKeys passes a datagram to pion/dtls, or keeps it until the link has its own keys.
-func (l *link) beforeKeys(data []byte, isRTP bool) {
-	if p := l.pipe.Load(); p != nil && !isRTP && (data[0] != dataRecord || l.mode == reliable) {
-		l.earn(len(data))
-		l.hello.Store(nil)
-		_, _ = p.Write(data, nil) // a full inbox loses it
-		return
-	}
-	if len(data) <= channelSize(wire.MaxDatagram) && l.mode != reliable {
-		select {
-		case l.early <- bytes.Clone(data):
-		default:
-		}
-	}
-	if l.keyed.Load() {
-		l.takeEarly()
-	}
-}
-
-func (l *link) takeEarly() {
-	for {
-		select {
-		case data := <-l.early:
-			if batch := l.receive(datagram.Datagram{Path: l.path, Data: data}, nil); len(batch) > 0 {
-				l.server.handle(batch)
-			}
-		default:
-			return
-		}
-	}
 }
 
 // wrapping returns the size of the packet for a datagram, and where the datagram lies in it.

@@ -1,15 +1,11 @@
 package webrtc
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/gob"
-	"fmt"
 
-	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/prf"
 )
 
@@ -21,12 +17,14 @@ const (
 	recordPrefix     = recordHeaderSize + 8
 	recordTagSize    = 16
 
-	alertRecord = 21
-	dataRecord  = 23
-	dtls12      = 0xfefd
+	changeCipherRecord = 20
+	alertRecord        = 21
+	handshakeRecord    = 22
+	dataRecord         = 23
+	dtls12             = 0xfefd
 
-	// firstRecord is in the first epoch that has keys, and far beyond the few records that pion/dtls sealed with them in the handshake.
-	firstRecord = 1<<48 | 1<<16
+	// firstRecord is in the first epoch that has keys.
+	firstRecord = 1 << 48
 )
 
 // records seals and opens DTLS records in place, with the keys of a finished handshake. pion/dtls would
@@ -40,28 +38,19 @@ type records struct {
 	associatedData [recordHeaderSize]byte
 }
 
-func newRecords(state *dtls.State) (*records, error) {
+func newRecords(s *secrets) *records {
 	const keyBytes, saltBytes = 16, 4
-	// pion/dtls gives these only in the form in which it saves a connection.
-	var session struct {
-		LocalRandom, RemoteRandom [32]byte
-		MasterSecret              []byte
-	}
-	saved, err := state.MarshalBinary()
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(saved)).Decode(&session)
-	}
-	if err != nil || len(session.MasterSecret) == 0 {
-		return nil, fmt.Errorf("no keys in the DTLS state: %v", err)
-	}
-	keys, err := prf.GenerateEncryptionKeys(session.MasterSecret, session.LocalRandom[:], session.RemoteRandom[:], 0, keyBytes, saltBytes, sha256.New)
-	if err != nil {
-		return nil, err
-	}
+	keys := sure(prf.GenerateEncryptionKeys(s.master, s.client[:], s.server[:], 0, keyBytes, saltBytes, sha256.New))
 	return &records{
 		out: gcm(keys.ClientWriteKey), outSalt: [saltBytes]byte(keys.ClientWriteIV),
 		in: gcm(keys.ServerWriteKey), inSalt: [saltBytes]byte(keys.ServerWriteIV), next: firstRecord,
-	}, nil
+	}
+}
+
+// appendRecordHeader takes a number that begins with the epoch.
+func appendRecordHeader(to []byte, kind byte, number uint64, length int) []byte {
+	to = binary.BigEndian.AppendUint16(append(to, kind), dtls12)
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(to, number), uint16(length))
 }
 
 // prepare sets the nonce and the associated data for a record.
@@ -74,11 +63,8 @@ func (r *records) prepare(record []byte, salt [4]byte) {
 }
 
 // seal makes a record of a body that has room for the prefix before it and for the tag after it.
-func (r *records) seal(record []byte) {
-	record[0] = dataRecord
-	binary.BigEndian.PutUint16(record[1:], dtls12)
-	binary.BigEndian.PutUint64(record[3:], r.next)
-	binary.BigEndian.PutUint16(record[11:], uint16(len(record)-recordHeaderSize))
+func (r *records) seal(kind byte, record []byte) {
+	appendRecordHeader(record[:0], kind, r.next, len(record)-recordHeaderSize)
 	binary.BigEndian.PutUint64(record[recordHeaderSize:], r.next)
 	r.next++
 	r.prepare(record, r.outSalt)

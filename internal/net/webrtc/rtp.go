@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pion/dtls/v3"
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 )
@@ -22,6 +21,9 @@ const (
 	maxSources = 16
 )
 
+// isRTP tells a link's RTP packets from its DTLS records.
+func isRTP(data []byte) bool { return data[0] >= 0x80 }
+
 // rtpSession wraps datagrams as SRTP packets. It is safe for concurrent use.
 type rtpSession struct {
 	sealing sync.Mutex
@@ -35,9 +37,9 @@ type rtpSession struct {
 	sources []uint32
 }
 
-func newRTPSession(state *dtls.State) (r *rtpSession, err error) {
+func newRTPSession(keys *secrets) (r *rtpSession, err error) {
 	cfg := srtp.Config{Profile: srtp.ProtectionProfileAeadAes128Gcm}
-	if err = cfg.ExtractSessionKeysFromDTLS(state, true); err != nil {
+	if err = cfg.ExtractSessionKeysFromDTLS(keys, true); err != nil {
 		return nil, err
 	}
 	r = new(rtpSession)

@@ -175,7 +175,7 @@ func FuzzChannel(f *testing.F) {
 		}
 		r := &records{out: gcm(make([]byte, 16)), in: gcm(make([]byte, 16))}
 		record := slices.Concat(make([]byte, recordPrefix+sctpHeaderSize), chunks, make([]byte, recordTagSize))
-		r.seal(record)
+		r.seal(dataRecord, record)
 		c := &channel{records: r}
 		if o := c.receive(record); len(o.answer) > wire.WideDatagram || len(c.parts) > len(chunks) {
 			t.Errorf("an answer of %d bytes, and %d kept", len(o.answer), len(c.parts))

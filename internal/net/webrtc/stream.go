@@ -2,11 +2,14 @@ package webrtc
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/pion/logging"
 	"github.com/pion/sctp"
 )
 
@@ -15,7 +18,21 @@ const (
 	maxReceiveBytes = 128 << 10
 	// streamMessage is a message size that every browser takes.
 	streamMessage = 16 << 10
+	// maxInboxBytes bounds the packets that wait for SCTP.
+	maxInboxBytes = 64 << 10
 )
+
+// silent keeps pion from logging what strangers can provoke.
+var silent = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+
+// runStream serves a link whose mode is reliable, until either end closes it.
+func (l *link) runStream() {
+	conn := &sealedConn{link: l}
+	defer l.server.links.remove(l)
+	defer conn.Close()
+	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
+	l.serveStream(conn)
+}
 
 // serveStream gives Config.Stream a reliable data channel, which both ends assume to exist with the number 0.
 // The caller closes conn, which ends the association.
@@ -30,6 +47,53 @@ func (l *link) serveStream(conn net.Conn) {
 		l.server.Stream(byteStream{bufio.NewReaderSize(stream, streamMessage), conn, stream}, l.path.Remote)
 	}
 }
+
+// takeForStream passes a datagram's packets to SCTP, which ignores replays. It reports whether the browser has closed the connection.
+func (l *link) takeForStream(data []byte) (closed bool) {
+	for kind, body := range l.channel.opened(data) {
+		if kind == dataRecord {
+			_, _ = l.inbox.Write(body, nil) // a full inbox loses it
+		}
+		closed = closed || kind == alertRecord
+	}
+	return closed
+}
+
+// sealedConn is a link as SCTP sees it.
+type sealedConn struct {
+	link    *link
+	closing sync.Once
+}
+
+func (c *sealedConn) Read(b []byte) (int, error) {
+	n, _, err := c.link.inbox.Read(b, nil)
+	return n, err
+}
+
+func (c *sealedConn) Write(b []byte) (int, error) {
+	if c.link.ctx.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	c.send(dataRecord, b)
+	return len(b), nil
+}
+
+func (c *sealedConn) send(kind byte, body []byte) {
+	c.link.write(c.link.path, c.link.channel.record(kind, body))
+}
+
+// Close tells the browser.
+func (c *sealedConn) Close() error {
+	const warning, closeNotify = 1, 0
+	c.closing.Do(func() { c.send(alertRecord, []byte{warning, closeNotify}) })
+	return c.link.inbox.Close()
+}
+
+func (c *sealedConn) LocalAddr() net.Addr               { return &net.UDPAddr{} }
+func (c *sealedConn) RemoteAddr() net.Addr              { return net.UDPAddrFromAddrPort(c.link.path.Remote) }
+func (c *sealedConn) SetDeadline(t time.Time) error     { return c.SetReadDeadline(t) }
+func (c *sealedConn) SetReadDeadline(t time.Time) error { return c.link.inbox.SetReadDeadline(t) }
+func (c *sealedConn) SetWriteDeadline(time.Time) error  { return nil }
 
 // byteStream is a reliable channel without its message boundaries. A browser's messages may have up to streamMessage bytes.
 type byteStream struct {
