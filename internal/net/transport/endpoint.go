@@ -42,6 +42,14 @@ type Detourer interface {
 	AvoidUDP()
 }
 
+// sender does an Endpoint's costly work, in order for each lane. It does not keep the packets.
+type sender interface {
+	// send queues a packet's datagrams. It is given no keys for a plain one.
+	send(k *keys, path datagram.Path, p *wire.Packet)
+	// accept answers a session's Dial with p, which is an Accept that has yet to be filled in.
+	accept(s *session, path datagram.Path, p *wire.Packet)
+}
+
 // Counters only rise.
 type Counters struct {
 	Sent       uint64 `json:"sent"` // datagrams
@@ -56,12 +64,10 @@ type Endpoint struct {
 	Counters Counters
 
 	sealer
-	// delegate, if it is not nil, takes what would go to the sealer.
-	delegate   func(*keys, datagram.Path, *wire.Packet)
-	handshaker *handshaker
-	sessions   map[wire.ConnID]*session
-	byAddr     map[netip.AddrPort][]*session // those that are proven, by their path
-	unproven   []*session                    // accepted sessions, oldest first
+	sender   sender // the sealer, unless Workers have taken its place
+	sessions map[wire.ConnID]*session
+	byAddr   map[netip.AddrPort][]*session // those that are proven, by their path
+	unproven []*session                    // accepted sessions, oldest first
 	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
 	dials, accepts *gate.Gate
 
@@ -75,14 +81,15 @@ type Endpoint struct {
 // NewEndpoint returns the endpoint of the holder of key. Only endpoints of the
 // same broadcast can complete a handshake with each other.
 func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox) *Endpoint {
-	return &Endpoint{
-		sealer:     newSealer(out),
-		handshaker: newHandshaker(key, broadcast),
-		dials:      gate.New(totalHandshakes, hostHandshakes),
-		accepts:    gate.New(leastHandshakes, hostHandshakes),
-		sessions:   map[wire.ConnID]*session{},
-		byAddr:     map[netip.AddrPort][]*session{},
+	e := &Endpoint{
+		sealer:   newSealer(out, newHandshaker(key, broadcast)),
+		dials:    gate.New(totalHandshakes, hostHandshakes),
+		accepts:  gate.New(leastHandshakes, hostHandshakes),
+		sessions: map[wire.ConnID]*session{},
+		byAddr:   map[netip.AddrPort][]*session{},
 	}
+	e.sender = &e.sealer
+	return e
 }
 
 // Receive opens a datagram in place, and calls handle if it is a valid packet.
@@ -128,7 +135,7 @@ func (e *Endpoint) openSealed(now time.Time, d datagram.Datagram, p *wire.Packet
 		return false
 	}
 	local, low := wire.Header(d.Data)
-	s := e.sessions[local]
+	s := e.session(local)
 	if s == nil {
 		return false
 	}
@@ -179,7 +186,7 @@ func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet)
 			s.path.OverUDP = d.OverUDP
 		}
 		p.Peer = s.peer
-		return *m == s.accept
+		return *m == s.answer.Load().accept
 	}
 	return true
 }
@@ -190,43 +197,53 @@ func (e *Endpoint) Send(p *wire.Packet) {
 		e.sendSealed(p)
 		return
 	}
-	e.sending = *p
+	path := datagram.Path{Remote: p.Addr}
+	if !begins(p.Msg) {
+		path = e.askers.pathTo(p.Addr)
+	}
 	switch p.Msg.(type) {
 	case *wire.Dial:
 		s := e.dialling(p.Local)
 		if s == nil {
 			return
 		}
-		e.sending.Msg = &s.dial
+		dial := *p
+		dial.Msg = &s.dial
+		e.sender.send(nil, path, &dial)
 	case *wire.Accept:
-		s := e.accepting(p.Local, p.Remote)
+		s := e.accepting(p.Local)
 		if s == nil {
 			return
 		}
-		e.sending.Msg = &s.accept
+		e.sender.accept(s, path, p)
+	default:
+		e.sender.send(nil, path, p)
 	}
-	path := datagram.Path{Remote: p.Addr}
-	if !begins(p.Msg) {
-		path = e.askers.pathTo(p.Addr)
-	}
-	e.encoded = e.sending.Append(e.encoded[:0])
-	copy(e.out.Queue(path, len(e.encoded)), e.encoded)
 	e.Counters.Sent++
 }
 
+// session returns the one with a name, or nil. It takes up the keys that the sender has agreed for it.
+func (e *Endpoint) session(local wire.ConnID) *session {
+	s := e.sessions[local]
+	if s == nil || s.keyed() {
+		return s
+	}
+	a := s.answer.Load()
+	if a != nil {
+		s.keys = a.keys
+	}
+	return s
+}
+
 func (e *Endpoint) sendSealed(p *wire.Packet) {
-	s := e.sessions[p.Local]
+	s := e.session(p.Local)
 	if s == nil || !s.keyed() {
 		return
 	}
 	path := s.path
 	path.Remote = p.Addr
 	e.Counters.Sent += uint64(p.Datagrams())
-	if e.delegate != nil {
-		e.delegate(s.keys, path, p)
-	} else {
-		e.seal(s.keys, path, p)
-	}
+	e.sender.send(s.keys, path, p)
 }
 
 // dialling returns the session that a Dial under this name belongs to. A
@@ -241,8 +258,8 @@ func (e *Endpoint) dialling(local wire.ConnID) *session {
 }
 
 // accepting returns the session that answers the Dial being handled. Keys are
-// agreed only here, so a Dial that the node ignores costs no cryptography.
-func (e *Endpoint) accepting(local, remote wire.ConnID) *session {
+// agreed only for that, so a Dial that the node ignores costs no cryptography.
+func (e *Endpoint) accepting(local wire.ConnID) *session {
 	if e.dial == nil {
 		return nil
 	}
@@ -261,12 +278,10 @@ func (e *Endpoint) accepting(local, remote wire.ConnID) *session {
 	if len(e.sessions) >= maxSessions {
 		return nil
 	}
-	s := e.handshaker.answer(local, remote, e.dial)
-	if s != nil {
-		e.sessions[local] = s
-		e.unproven = append(e.unproven, s)
-		e.Counters.Handshakes++
-	}
+	s := &session{name: local, peer: claimedID(e.dial), dial: *e.dial}
+	e.sessions[local] = s
+	e.unproven = append(e.unproven, s)
+	e.Counters.Handshakes++
 	return s
 }
 
@@ -275,6 +290,7 @@ func (e *Endpoint) Forget(local wire.ConnID) {
 	if s := e.sessions[local]; s != nil {
 		e.setPath(s, datagram.Path{})
 		s.keys = nil // the unproven list may still point to s
+		s.answer.Store(&answer{})
 		delete(e.sessions, local)
 	}
 }

@@ -67,23 +67,17 @@ func (h *handshaker) writeDial(s *session) {
 	s.dial.Handshake = [wire.DialHandshakeSize]byte(must(message, err))
 }
 
-// answer returns nil if the Dial's keys are not usable.
-func (h *handshaker) answer(name, diallerName wire.ConnID, dial *wire.Dial) *session {
+// answer gives no keys if the Dial's are not usable. It is safe for concurrent use.
+func (h *handshaker) answer(diallerName wire.ConnID, dial *wire.Dial) *answer {
 	state := h.newState(false, diallerName, rand.Reader)
 	if _, _, _, err := state.ReadMessage(nil, dial.Handshake[:]); err != nil {
-		return nil
+		return &answer{}
 	}
 	message, fromDialler, toDialler, err := state.WriteMessage(nil, nil)
 	if err != nil {
-		return nil
+		return &answer{}
 	}
-	return &session{
-		name:   name,
-		peer:   claimedID(dial),
-		dial:   *dial,
-		accept: wire.Accept{Handshake: [wire.AcceptHandshakeSize]byte(message)},
-		keys:   newKeys(toDialler, fromDialler),
-	}
+	return &answer{wire.Accept{Handshake: [wire.AcceptHandshakeSize]byte(message)}, newKeys(toDialler, fromDialler)}
 }
 
 // finish reports whether accept answers s's Dial. If not, s can still take one that does.
@@ -94,7 +88,8 @@ func (h *handshaker) finish(s *session, accept *wire.Accept) bool {
 		return false
 	}
 	s.peer = identity.OfExchangeKey(s.pending.state.PeerStatic())
-	s.accept, s.keys, s.pending = *accept, newKeys(fromDialler, toDialler), nil
+	s.keys, s.pending = newKeys(fromDialler, toDialler), nil
+	s.answer.Store(&answer{*accept, s.keys})
 	return true
 }
 

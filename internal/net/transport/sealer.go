@@ -5,9 +5,10 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// sealer turns packets into sealed datagrams in one outbox. It is not safe for concurrent use.
+// sealer is the sender that does its work at once, into one outbox. It is not safe for concurrent use.
 type sealer struct {
-	out Outbox
+	out        Outbox
+	handshaker *handshaker
 
 	// Reused, so that a datagram makes no garbage.
 	sending wire.Packet
@@ -15,21 +16,36 @@ type sealer struct {
 	nonce   nonce
 }
 
-func newSealer(out Outbox) sealer {
-	return sealer{out: out, encoded: make([]byte, 0, wire.WideDatagram)}
+func newSealer(out Outbox, h *handshaker) sealer {
+	return sealer{out: out, handshaker: h, encoded: make([]byte, 0, wire.WideDatagram)}
 }
 
-// seal queues all of a packet's datagrams.
-func (s *sealer) seal(k *keys, path datagram.Path, p *wire.Packet) {
+func (s *sealer) send(k *keys, path datagram.Path, p *wire.Packet) {
 	for i := range p.Datagrams() {
 		s.sending = p.Cut(i, 1)
 		s.encoded = s.sending.Append(s.encoded[:0])
-		s.sealEncoded(k, path, s.encoded, s.sending.Num)
+		s.sendEncoded(k, path, s.encoded, s.sending.Num)
 	}
 }
 
-// sealEncoded queues one datagram, unless its number has been used.
-func (s *sealer) sealEncoded(k *keys, path datagram.Path, encoded []byte, number uint32) {
+func (s *sealer) accept(lane *session, path datagram.Path, p *wire.Packet) {
+	if lane.answer.Load() == nil {
+		lane.answer.CompareAndSwap(nil, s.handshaker.answer(p.Remote, &lane.dial))
+	}
+	a := lane.answer.Load()
+	if a.keys != nil {
+		filled := *p
+		filled.Msg = &a.accept
+		s.send(nil, path, &filled)
+	}
+}
+
+// sendEncoded queues one datagram. With keys it seals that, unless its number has been used.
+func (s *sealer) sendEncoded(k *keys, path datagram.Path, encoded []byte, number uint32) {
+	if k == nil {
+		copy(s.out.Queue(path, len(encoded)), encoded)
+		return
+	}
 	if !k.claim(number) {
 		return
 	}

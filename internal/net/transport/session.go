@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/flynn/noise"
 
@@ -20,12 +21,16 @@ type session struct {
 	peer    identity.ID
 	path    datagram.Path // by which the other end last reached us
 
-	// The two handshake messages, kept for repeats.
-	dial   wire.Dial
-	accept wire.Accept
+	dial    wire.Dial              // kept for repeats
+	pending *pendingDial           // a dialler's, until the Accept comes
+	answer  atomic.Pointer[answer] // nil until the handshake is over
+	*keys                          // the answer's, once the Endpoint has looked
+}
 
-	pending *pendingDial // until the Accept comes
-	*keys                // from then on
+// answer is how a handshake has ended. It has no keys if that has failed.
+type answer struct {
+	accept wire.Accept // kept for repeats
+	keys   *keys
 }
 
 type keys struct {

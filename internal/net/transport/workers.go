@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,17 +53,22 @@ var spareBatches = sync.Pool{New: func() any { return &batch{jobs: make([]job, 0
 
 // job is one packet. A message is encoded already, since it may point into the node. A slice's bytes never change.
 type job struct {
-	keys    *keys
-	path    datagram.Path
-	packet  wire.Packet
-	message []byte
+	keys     *keys
+	accepted *session // if the packet is its Accept
+	path     datagram.Path
+	packet   wire.Packet
+	message  []byte
 }
 
 // Crowded reports whether the endpoint has enough lanes for workers.
 func (ws *Workers) Crowded() bool { return ws.endpoint.Sessions() >= 2*lanesPerWorker }
 
-func (ws *Workers) take(k *keys, path datagram.Path, p *wire.Packet) {
-	w := ws.workers[uint32(p.Local)%uint32(len(ws.workers))]
+func (ws *Workers) send(k *keys, path datagram.Path, p *wire.Packet)      { ws.take(k, nil, path, p) }
+func (ws *Workers) accept(s *session, path datagram.Path, p *wire.Packet) { ws.take(nil, s, path, p) }
+
+func (ws *Workers) take(k *keys, accepted *session, path datagram.Path, p *wire.Packet) {
+	lane := cmp.Or(uint32(p.Local), uint32(path.Remote.Port()))
+	w := ws.workers[lane%uint32(len(ws.workers))]
 	if w.filling == nil {
 		w.filling = spareBatches.Get().(*batch)
 	}
@@ -73,7 +79,7 @@ func (ws *Workers) take(k *keys, path datagram.Path, p *wire.Packet) {
 		b.messages = p.Append(b.messages)
 		message = b.messages[start:]
 	}
-	b.jobs = append(b.jobs, job{k, path, *p, message})
+	b.jobs = append(b.jobs, job{k, accepted, path, *p, message})
 	if len(b.jobs) == batchPackets {
 		ws.handOver(w)
 	}
@@ -116,9 +122,9 @@ func (ws *Workers) Fit(cores int) {
 	for _, out := range ws.outboxes[:want] {
 		w := &worker{batches: make(chan *batch, maxBatches)}
 		ws.workers = append(ws.workers, w)
-		ws.running.Go(func() { w.run(out) })
+		ws.running.Go(func() { w.run(out, ws.endpoint.handshaker) })
 	}
-	ws.endpoint.delegate = ws.take
+	ws.endpoint.sender = ws
 }
 
 // Stop returns once the workers have sent what they had, and have ended. The endpoint then seals for itself.
@@ -128,7 +134,7 @@ func (ws *Workers) Stop() {
 		close(w.batches)
 	}
 	ws.running.Wait()
-	ws.workers, ws.endpoint.delegate = nil, nil
+	ws.workers, ws.endpoint.sender = nil, &ws.endpoint.sealer
 }
 
 // Effort is the time that sending on workers has taken.
@@ -149,15 +155,18 @@ func (ws *Workers) TakeEffort() (e Effort) {
 	return e
 }
 
-func (w *worker) run(out datagram.Outbox) {
-	s := newSealer(out)
+func (w *worker) run(out datagram.Outbox, h *handshaker) {
+	s := newSealer(out, h)
 	for b := range w.batches {
 		began := time.Now()
 		for i := range b.jobs {
-			if j := &b.jobs[i]; j.message != nil {
-				s.sealEncoded(j.keys, j.path, j.message, j.packet.Num)
-			} else {
-				s.seal(j.keys, j.path, &j.packet)
+			switch j := &b.jobs[i]; {
+			case j.accepted != nil:
+				s.accept(j.accepted, j.path, &j.packet)
+			case j.message != nil:
+				s.sendEncoded(j.keys, j.path, j.message, j.packet.Num)
+			default:
+				s.send(j.keys, j.path, &j.packet)
 			}
 		}
 		out.Flush()
