@@ -24,6 +24,7 @@ import (
 
 	"umbra/internal/base/clock"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/socket"
 	"umbra/internal/net/transport"
@@ -41,7 +42,7 @@ const (
 	// the node does not take old packets for live ones.
 	maxBackdate = 20 * time.Millisecond
 	// crowdedTurn gathers enough of a server's packets to be worth waking its workers. The pacer makes up for the wait.
-	crowdedTurn = time.Millisecond
+	crowdedTurn = 2 * time.Millisecond
 	// maxHandOver bounds the wait for children to move. It is a little over the node's own limit.
 	maxHandOver = 4 * time.Second
 )
@@ -275,11 +276,11 @@ func (p *Peer) receive(batch []socket.Datagram) {
 	t := time.Now()
 	now := p.read(t)
 	for _, d := range batch {
-		var waited time.Duration
-		if d.Arrived != 0 {
-			waited = max(time.Duration(t.UnixNano()-d.Arrived), 0)
-		}
+		waited := d.Waited(t)
 		p.load.read(t, waited)
+		if waited > datagram.StaleAfter && p.workers.Crowded() && wire.IsAsk(d.Data[0]) {
+			continue
+		}
 		p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
 		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
 			packet.Waited = waited

@@ -2,7 +2,10 @@
 // them: a UDP socket in a program, and WebRTC connections in a browser.
 package datagram
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // Path is a datagram's remote and local address. Local is set only on a socket that
 // listens on every address of its host; answering from it keeps replies
@@ -23,6 +26,17 @@ type Datagram struct {
 	Arrived int64
 	// HungUp says that the other end has closed the path's connection. Data then means nothing.
 	HungUp bool
+}
+
+// A server that is StaleAfter behind with its reading ignores newcomers, so that it gets to its children's reports. The newcomers try again.
+const StaleAfter = 150 * time.Millisecond
+
+// Waited returns how long the datagram has lain in the socket, or zero if that is not known.
+func (d *Datagram) Waited(now time.Time) time.Duration {
+	if d.Arrived == 0 {
+		return 0
+	}
+	return max(time.Duration(now.UnixNano()-d.Arrived), 0)
 }
 
 // Outbox sends datagrams in batches, and keeps the order of those on one path. It is not safe for concurrent use.

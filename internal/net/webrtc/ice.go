@@ -21,6 +21,8 @@ import (
 const (
 	// hostHandshakes is how many handshakes one host may start in a second.
 	hostHandshakes = 100
+	// With manyLinks, being behind with reading is taken for a sign of too much work.
+	manyLinks = 128
 	// totalBindings is how many plain STUN requests are answered a second.
 	totalBindings = 1000
 	// maxProbers is how many later probes one outlives. At the most answers a second, that is as long as a browser waits to ask again.
@@ -83,6 +85,9 @@ func (s *Server) onSTUN(now time.Time, d datagram.Datagram) []byte {
 	}
 	r, ok := parseRequest(name)
 	if !ok {
+		return nil
+	}
+	if d.Waited(now) > datagram.StaleAfter && s.Connections() > manyLinks && s.links.named(r.token) == nil {
 		return nil
 	}
 	if r.mode == probeOnly {
