@@ -146,7 +146,7 @@ type secrets struct {
 	client, server [dtls.RandomLength]byte
 }
 
-// ExportKeyingMaterial implements srtp.KeyingMaterialExporter (RFC 5705).
-func (s *secrets) ExportKeyingMaterial(label string, _ []byte, length int) ([]byte, error) {
-	return prf.PHash(s.master, slices.Concat([]byte(label), s.client[:], s.server[:]), length, sha256.New)
+// export returns keys for another protocol (RFC 5705).
+func (s *secrets) export(label string, length int) []byte {
+	return sure(prf.PHash(s.master, slices.Concat([]byte(label), s.client[:], s.server[:]), length, sha256.New))
 }

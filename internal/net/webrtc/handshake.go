@@ -125,7 +125,7 @@ func (h *handshake) answer() {
 	l := h.link
 	keys, err := h.flights.answer()
 	if keys != nil && l.mode.usesRTP() {
-		l.rtp, err = newRTPSession(keys)
+		l.rtp = newRTPSession(keys)
 	}
 	if err != nil {
 		l.server.links.remove(l)
