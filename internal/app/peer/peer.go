@@ -5,8 +5,7 @@
 // one turn: the event, the node's Advance, and one batch of sends. So a
 // datagram costs one wake-up and no hand-over between goroutines.
 //
-// Only a peer with many lanes differs: it runs the node at most once in
-// crowdedTurn, and transport.Workers seal and send for it on the other cores.
+// Only a peer with many lanes differs; see crowded.go.
 package peer
 
 import (
@@ -17,14 +16,12 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
 
 	"umbra/internal/base/clock"
 	"umbra/internal/base/unit"
-	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/socket"
 	"umbra/internal/net/transport"
@@ -41,8 +38,6 @@ const (
 	// exact on a busy machine. maxBackdate limits that, so that after a long pause
 	// the node does not take old packets for live ones.
 	maxBackdate = 20 * time.Millisecond
-	// crowdedTurn gathers enough of a server's packets to be worth waking its workers. The pacer makes up for the wait.
-	crowdedTurn = 2 * time.Millisecond
 	// maxHandOver bounds the wait for children to move. It is a little over the node's own limit.
 	maxHandOver = 4 * time.Second
 )
@@ -84,17 +79,16 @@ type Peer struct {
 	socket     *socket.Socket
 	carriers   carriers // they wrap the socket
 	alarm      *alarm
+	crowd      crowd
 	handedOver chan struct{} // closed when the node is done quitting
 
 	mu          sync.Mutex // guards all below, and the socket's outbox
 	node        tree.Node
 	endpoint    *transport.Endpoint
-	workers     *transport.Workers
 	filter      Filter // usually nil
 	clock       *clock.Clock
 	load        load
 	now         unit.Instant // the latest time given to the node
-	advancedAt  unit.Instant // when the node last ran
 	armed       unit.Instant // when the alarm rings; zero once it has
 	spare       unit.Rate    // the upload that live traffic leaves over, which is QUIC's limit
 	recentSpare RecentMean   // of spare, which drops briefly whenever slices wait to be sent
@@ -126,7 +120,7 @@ func New(cfg Config) (*Peer, error) {
 		clock:      clock.New(cfg.Wall),
 	}
 	p.endpoint = transport.NewEndpoint(cfg.Key, cfg.Broadcast, p.carriers)
-	p.workers = transport.NewWorkers(p.endpoint, p.carriers.NewOutbox)
+	p.crowd.workers = transport.NewWorkers(p.endpoint, p.carriers.NewOutbox)
 	if p.alarm, err = newAlarm(); err != nil {
 		return nil, err
 	}
@@ -168,7 +162,7 @@ func (p *Peer) Run(ctx context.Context) error {
 
 	p.mu.Lock()
 	p.stopped = true
-	p.workers.Stop()
+	p.crowd.workers.Stop()
 	p.mu.Unlock()
 	p.alarm.close()
 	ringing.Wait()
@@ -193,7 +187,7 @@ func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer exitOnPanic()
-	p.now = max(p.now, p.read(time.Now()))
+	p.begin(nil)
 	act(p.node, p.now)
 	p.advance()
 }
@@ -271,38 +265,40 @@ func (p *Peer) ring() {
 }
 
 func (p *Peer) receive(batch []socket.Datagram) {
+	if p.crowd.keep(batch) {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.begin(batch)
+	p.advance()
+}
+
+// begin starts a turn: it gives the node the datagrams that have been kept, then the batch, and brings its time up to the present.
+func (p *Peer) begin(batch []socket.Datagram) {
 	t := time.Now()
 	now := p.read(t)
+	p.readKept(t, now)
+	p.deliver(t, now, batch)
+	p.now = max(p.now, now)
+}
+
+func (p *Peer) deliver(t time.Time, now unit.Instant, batch []socket.Datagram) {
 	for _, d := range batch {
 		waited := d.Waited(t)
 		p.load.read(t, waited)
-		if waited > datagram.StaleAfter && p.workers.Crowded() && wire.IsAsk(d.Data[0]) {
-			continue
-		}
 		p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
-		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
-			packet.Waited = waited
-			if p.filter == nil || !p.filter.Receive(p.now, packet) {
-				p.node.Receive(p.now, packet)
-			}
-		})
-	}
-	p.now = max(p.now, now)
-	if earliest := p.earliestTurn(); p.now >= earliest {
-		p.advance()
-	} else if !p.stopped {
-		p.arm(min(cmp.Or(p.armed, earliest), earliest))
+		p.open(t, d, waited)
 	}
 }
 
-// earliestTurn returns when datagrams or the alarm may next run the node.
-func (p *Peer) earliestTurn() unit.Instant {
-	if !p.workers.Crowded() {
-		return 0
-	}
-	return p.advancedAt.Add(crowdedTurn)
+func (p *Peer) open(t time.Time, d socket.Datagram, waited time.Duration) {
+	p.endpoint.Receive(t, d, func(packet *wire.Packet) {
+		packet.Waited = waited
+		if p.filter == nil || !p.filter.Receive(p.now, packet) {
+			p.node.Receive(p.now, packet)
+		}
+	})
 }
 
 // arm sets the alarm. It also moves it to a later time, because a needless wake-up costs more than that call.
@@ -336,12 +332,14 @@ func (p *Peer) advance() {
 	if p.filter != nil {
 		next = min(next, p.filter.Advance(p.now))
 	}
-	p.workers.Flush()
+	p.crowd.workers.Flush()
 	p.carriers.Flush()
 	p.countWork(began, p.endpoint.Counters.Sent != sent)
 
-	p.advancedAt = p.now
-	p.arm(max(next, p.earliestTurn()))
+	if p.crowd.on.Load() {
+		next = p.now.Add(crowdedTurn)
+	}
+	p.arm(next)
 	p.carriers.LimitHandshakes(p.node.HandshakeRate())
 	spare := p.node.SpareRate()
 	if p.resting && p.node.Done() {
@@ -365,10 +363,7 @@ func (p *Peer) countWork(began time.Time, sent bool) {
 		p.load.count(began, now)
 	}
 	busy, span := p.load.take(now)
-	if span == 0 {
-		return
+	if span != 0 {
+		p.node.Worked(min(p.crowd.fit(now, p.endpoint.Sessions(), busy), span), span)
 	}
-	cores := runtime.GOMAXPROCS(0)
-	p.node.Worked(min(bottleneck(busy, p.workers.TakeEffort(), cores), span), span)
-	p.workers.Fit(cores)
 }

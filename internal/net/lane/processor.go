@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A peer takes more children until it would be busy for fullAt of its time. The rest is for their reports, for joiners and for catching up.
-	fullAt = 0.5
+	// A peer takes more children until it would be busy for fullAt of its time. The rest is for joiners and for catching up.
+	fullAt = 0.65
 	// It lets children go only when it is busy for more than overloadedAt, and it or they are falling behind.
 	overloadedAt = 0.8
 	// While it is behind, it sends no more than takes pacedAt of its time. The children that it has sent away come last, so they go without.
