@@ -116,9 +116,6 @@ type relay struct {
 
 // uploadMbps returns the least of the relay's line and what it thinks that its processor can send.
 func (r relay) uploadMbps() float64 {
-	if r.http == "" {
-		return 0
-	}
 	var status httpapi.Status
 	response, err := http.Get(r.http + "/status")
 	check(err)
@@ -131,13 +128,6 @@ func (r relay) uploadMbps() float64 {
 func startBroadcast(ctx context.Context) (invite.Link, relay) {
 	onItsCores := setCoresAside(*cores)
 	link := startOrigin(ctx)
-	if *nodes > 0 {
-		cmd := onItsCores(exec.CommandContext(ctx, os.Args[0], "-run-nodes", link.String(), "-nodes", fmt.Sprint(*nodes)))
-		process, err := launch.Start(cmd)
-		check(err)
-		wait.For(ctx, 2*settleFor)
-		return link, relay{pid: cmd.Process.Pid, stop: process.Kill}
-	}
 	folder, err := os.MkdirTemp("", "relaybench")
 	check(err)
 	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", link.Entries[0].String())

@@ -119,9 +119,7 @@ func (c *crowd) start(ctx context.Context) *child {
 	c.started++
 	ctx, ch.stop = context.WithCancel(ctx)
 	if modes[*by] != 0 {
-		cfg := c.config
-		cfg.Entries = []netip.AddrPort{nodeAddress(cfg.Entries[0], c.started)}
-		go c.runStandIn(ctx, cfg, ch)
+		go c.runStandIn(ctx, c.config, ch)
 		return ch
 	}
 	from := c.hosts.next()

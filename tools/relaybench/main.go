@@ -65,9 +65,6 @@ func main() {
 		log.Fatal("-small and -storm need -by rtp or -by channel")
 	case *joins < 1 || *cores < 0:
 		log.Fatal("-joins must be at least 1, and -cores at least 0")
-	case *runNodes != "":
-		debug.SetGCPercent(25) // as the program does
-		serveNodes(ctx)
 	case *onlyOrigin:
 		runOrigin(ctx)
 	case *floor:
