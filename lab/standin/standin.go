@@ -5,6 +5,7 @@ package standin
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -42,6 +43,15 @@ const (
 )
 
 var certificate = sync.OnceValues(selfsign.GenerateSelfSigned)
+
+// Fingerprint returns the SHA-256 of the certificate that all stand-ins show.
+func Fingerprint() ([sha256.Size]byte, error) {
+	own, err := certificate()
+	if err != nil {
+		return [sha256.Size]byte{}, err
+	}
+	return sha256.Sum256(own.Certificate[0]), nil
+}
 
 // Conn is one connection. Send is not safe for concurrent use.
 type Conn struct {
@@ -82,7 +92,7 @@ func Dial(ctx context.Context, from netip.Addr, to netip.AddrPort, mode Mode, re
 func Over(ctx context.Context, socket net.Conn, mode Mode, receive func([]byte)) (*Conn, error) {
 	c := New(socket, receive)
 	go c.read()
-	err := c.Connect(ctx, mode)
+	err := c.Connect(ctx, mode, Check(mode, ""))
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +106,9 @@ func New(socket net.Conn, receive func([]byte)) *Conn {
 	return c
 }
 
-// Connect makes the handshakes of a connection from New.
-func (c *Conn) Connect(ctx context.Context, mode Mode) error {
-	go c.check(c.running, Check(mode, ""))
+// Connect makes the handshakes of a connection from New, and keeps sending the given ICE check.
+func (c *Conn) Connect(ctx context.Context, mode Mode, check []byte) error {
+	go c.check(c.running, check)
 	defer context.AfterFunc(ctx, c.Vanish)()
 	if err := c.connect(mode); err != nil {
 		c.Vanish()

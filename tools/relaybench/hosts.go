@@ -32,7 +32,7 @@ type hosts struct {
 type sharedSocket struct {
 	*socket.Socket
 	opening sync.Once
-	conns   sync.Map // of *standin.Conn, by host
+	conns   sync.Map // of func(packet []byte), by host
 }
 
 func newHosts(loopback bool) *hosts { return &hosts{loopback: loopback} }
@@ -60,9 +60,9 @@ func (h *hosts) socketOf(host netip.Addr) *sharedSocket {
 
 func (s *sharedSocket) deliver(batch []socket.Datagram) {
 	for _, d := range batch {
-		conn, ok := s.conns.Load(d.Local)
+		deliver, ok := s.conns.Load(d.Local)
 		if ok {
-			conn.(*standin.Conn).Deliver(d.Data)
+			deliver.(func([]byte))(d.Data)
 		}
 	}
 }
@@ -76,8 +76,8 @@ func (h *hosts) dial(ctx context.Context, from netip.Addr, relay netip.AddrPort,
 	}
 	s := h.socketOf(from)
 	conn := standin.New(share{socket: s, path: socket.Path{Remote: relay, Local: from}}, receive)
-	s.conns.Store(from, conn)
-	return conn, conn.Connect(ctx, modes[*by])
+	s.conns.Store(from, conn.Deliver)
+	return conn, conn.Connect(ctx, modes[*by], standin.Check(modes[*by], ""))
 }
 
 // share is one host's part of a shared socket. It has only the methods that a stand-in calls.

@@ -9,6 +9,7 @@
 //	go run ./tools/relaybench -by rtp -cores 1 -children 3000 -too-many
 //	go run ./tools/relaybench -by rtp -chromium                                 # with a real browser too
 //	go run ./tools/relaybench -by rtp -floor -children 1000                     # only sealing and sending, which is the limit
+//	go run ./tools/relaybench -mediamtx /path/to/mediamtx -cores 5 -children 1000
 //
 // On several machines, start the relay on one, and children with the link that it prints on the others:
 //
@@ -49,6 +50,7 @@ var (
 	by         = flag.String("by", "udp", "how the children connect: udp as programs, or rtp or channel as browsers")
 	chromium   = flag.Bool("chromium", false, "have a real browser watch too")
 	tooMany    = flag.Bool("too-many", false, "the children are more than the relay can feed, so only those that it admits must play")
+	mediamtx   = flag.String("mediamtx", "", "measure this MediaMTX program in place of the relay, with ffmpeg as its source")
 	floor      = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
 )
 
@@ -67,6 +69,8 @@ func main() {
 		log.Fatal("-joins must be at least 1, and -cores at least 0")
 	case *onlyOrigin:
 		runOrigin(ctx)
+	case *mediamtx != "":
+		measureMediaMTX(ctx)
 	case *floor:
 		measureFloor(ctx)
 	case *linkText != "":
