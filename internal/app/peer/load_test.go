@@ -3,6 +3,8 @@ package peer
 import (
 	"testing"
 	"time"
+
+	"umbra/internal/net/transport"
 )
 
 func TestLoadIsTheSendingAndTheTimeSpentBehindWithReading(t *testing.T) {
@@ -18,6 +20,23 @@ func TestLoadIsTheSendingAndTheTimeSpentBehindWithReading(t *testing.T) {
 		busy, span := l.take(now)
 		if busy != want || span != loadEvery {
 			t.Errorf("with datagrams that wait %v, it was busy for %v of %v", waited, busy, span)
+		}
+	}
+}
+
+func TestTheLoadIsThatOfWhateverRunsOutFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		node, want time.Duration
+		workers    transport.Effort
+	}{
+		"no workers":                        {50, 50, transport.Effort{}},
+		"the node":                          {70, 70, transport.Effort{All: 40, Most: 10}},
+		"one worker":                        {10, 90, transport.Effort{All: 120, Most: 90}},
+		"all four cores":                    {40, 80, transport.Effort{All: 280, Most: 70}},
+		"a node that waits for its workers": {90, 95, transport.Effort{All: 360, Most: 90, Waited: 70}},
+	} {
+		if got := bottleneck(c.node, c.workers, 4); got != c.want {
+			t.Errorf("%s: it is busy for %d", name, got)
 		}
 	}
 }
