@@ -23,9 +23,9 @@ import (
 
 const (
 	// Measuring begins once all play, or none has started to for mostJoinPause.
-	mostJoinPause = 8 * time.Second
+	mostJoinPause = 15 * time.Second
 	// With -too-many it begins after mostJoinTime at the latest.
-	mostJoinTime = 25 * time.Second
+	mostJoinTime = 35 * time.Second
 	// No child may be further than mostLag from live at its end.
 	mostLag = 8 * time.Second
 	// catchUpFor is given to the last joiners before lag counts, since each starts up to two chunks back. Losses count from the first.

@@ -25,6 +25,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -85,6 +86,7 @@ func main() {
 }
 
 func measureRelay(ctx context.Context) {
+	const ownThreads = "/proc/self/task/*"
 	link, relay := startBroadcast(ctx)
 	pid := relay.pid
 	fmt.Printf("relay: process %d\nlink: %v\n", pid, link)
@@ -95,7 +97,7 @@ func measureRelay(ctx context.Context) {
 	}
 	crowd := gather(ctx, link)
 	threads := fmt.Sprintf("/proc/%d/task/*", pid)
-	began, before := time.Now(), processorTime(threads)
+	began, before, own := time.Now(), processorTime(threads), processorTime(ownThreads)
 	var calling sync.WaitGroup
 	if *storm > 0 {
 		calling.Go(func() { crowd.callers(ctx) })
@@ -103,6 +105,7 @@ func measureRelay(ctx context.Context) {
 	crowd.watch(ctx)
 	fed := min(*children, crowd.fed())
 	reportCost(processorTime(threads)-before, time.Since(began), fed)
+	fmt.Printf("the children took %.1f of %d cores\n", (processorTime(ownThreads)-own).Seconds()/time.Since(began).Seconds(), runtime.NumCPU()-*cores)
 	_, resident := procs.Usage(pid)
 	fmt.Printf("%d kB for each child; the relay counts on %.0f Mbps\n", (resident-alone)/1000/int64(max(fed, 1)), relay.uploadMbps())
 	calling.Wait()

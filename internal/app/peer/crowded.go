@@ -12,7 +12,7 @@ import (
 )
 
 // A peer with many lanes is crowded. Its node still runs on one core at a time, so all other work is kept off that core:
-// the socket's reader only fills inboxes, the alarm runs the node on a steady beat, and transport.Workers seal and send.
+// the socket's reader opens datagrams into inboxes, the alarm runs the node on a steady beat, and transport.Workers seal and send.
 // journal/filling-a-server.md has what each of these gains.
 
 const (
@@ -34,20 +34,20 @@ type crowd struct {
 
 	// These are under the peer's lock.
 	workers     *transport.Workers
-	unanswered  []datagram.Datagram // from asks
+	unanswered  []transport.Opened // from asks
 	collapsedAt time.Time
 }
 
 // keep takes a batch for the next turn, if the peer is crowded.
-func (c *crowd) keep(batch []datagram.Datagram) (kept bool) {
+func (c *crowd) keep(e *transport.Endpoint, batch []datagram.Datagram) (kept bool) {
 	if !c.on.Load() {
 		return false
 	}
 	for _, d := range batch {
 		if wire.IsAsk(d.Data[0]) {
-			c.asks.put(d)
+			c.asks.put(e, d)
 		} else {
-			c.other.put(d)
+			c.other.put(e, d)
 		}
 	}
 	return true
@@ -63,12 +63,14 @@ func (p *Peer) readKept(t time.Time, now unit.Instant) {
 	if len(batch)+len(c.unanswered) == 0 {
 		return
 	}
-	p.deliver(t, now, batch)
+	for i := range batch {
+		p.deliver(t, now, &batch[i])
+	}
 	began := time.Now()
 	p.load.count(t, began)
 	for ; len(c.unanswered) > 0 && time.Since(began) < askTime; c.unanswered = c.unanswered[1:] {
 		if d := &c.unanswered[0]; d.Waited(t) <= datagram.StaleAfter {
-			p.open(t, *d, 0)
+			p.take(t, d, 0)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/transport"
 )
 
 // maxInboxBytes bounds an inbox, with a datagram counted as at least leastInboxed. That holds three datagrams from each of a full server's children.
@@ -12,19 +13,19 @@ const (
 	leastInboxed  = 200
 )
 
-// inbox keeps copies of datagrams for a later turn. Any goroutine may put, and one may take.
+// inbox keeps opened datagrams for a later turn. Any goroutine may put, and one may take.
 type inbox struct {
 	mu             sync.Mutex
 	filling, taken letters
 }
 
 type letters struct {
-	datagrams []datagram.Datagram
+	datagrams []transport.Opened
 	bytes     []byte
 }
 
-// put loses the datagram if the inbox is full.
-func (in *inbox) put(d datagram.Datagram) {
+// put opens a copy of a datagram. It loses the datagram if the inbox is full.
+func (in *inbox) put(e *transport.Endpoint, d datagram.Datagram) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	l := &in.filling
@@ -34,11 +35,12 @@ func (in *inbox) put(d datagram.Datagram) {
 	}
 	l.bytes = append(l.bytes, d.Data...)
 	d.Data = l.bytes[start:len(l.bytes):len(l.bytes)]
-	l.datagrams = append(l.datagrams, d)
+	l.datagrams = append(l.datagrams, transport.Opened{})
+	e.Open(d, &l.datagrams[len(l.datagrams)-1])
 }
 
 // take empties the inbox. The datagrams are valid until the next call.
-func (in *inbox) take() []datagram.Datagram {
+func (in *inbox) take() []transport.Opened {
 	clear(in.taken.datagrams)
 	in.mu.Lock()
 	defer in.mu.Unlock()

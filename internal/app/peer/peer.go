@@ -85,7 +85,8 @@ type Peer struct {
 	mu          sync.Mutex // guards all below, and the socket's outbox
 	node        tree.Node
 	endpoint    *transport.Endpoint
-	filter      Filter // usually nil
+	opened      transport.Opened // reused, so that a datagram makes no garbage
+	filter      Filter           // usually nil
 	clock       *clock.Clock
 	load        load
 	now         unit.Instant // the latest time given to the node
@@ -265,7 +266,7 @@ func (p *Peer) ring() {
 }
 
 func (p *Peer) receive(batch []socket.Datagram) {
-	if p.crowd.keep(batch) {
+	if p.crowd.keep(p.endpoint, batch) {
 		return
 	}
 	p.mu.Lock()
@@ -279,21 +280,22 @@ func (p *Peer) begin(batch []socket.Datagram) {
 	t := time.Now()
 	now := p.read(t)
 	p.readKept(t, now)
-	p.deliver(t, now, batch)
+	for _, d := range batch {
+		p.endpoint.Open(d, &p.opened)
+		p.deliver(t, now, &p.opened)
+	}
 	p.now = max(p.now, now)
 }
 
-func (p *Peer) deliver(t time.Time, now unit.Instant, batch []socket.Datagram) {
-	for _, d := range batch {
-		waited := d.Waited(t)
-		p.load.read(t, waited)
-		p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
-		p.open(t, d, waited)
-	}
+func (p *Peer) deliver(t time.Time, now unit.Instant, o *transport.Opened) {
+	waited := o.Waited(t)
+	p.load.read(t, waited)
+	p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
+	p.take(t, o, waited)
 }
 
-func (p *Peer) open(t time.Time, d socket.Datagram, waited time.Duration) {
-	p.endpoint.Receive(t, d, func(packet *wire.Packet) {
+func (p *Peer) take(t time.Time, o *transport.Opened, waited time.Duration) {
+	p.endpoint.Take(t, o, func(packet *wire.Packet) {
 		packet.Waited = waited
 		if p.filter == nil || !p.filter.Receive(p.now, packet) {
 			p.node.Receive(p.now, packet)

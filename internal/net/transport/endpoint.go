@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 	"runtime"
+	"sync"
 	"time"
 
 	"umbra/internal/net/datagram"
@@ -59,7 +60,7 @@ type Counters struct {
 	Throttled  uint64 `json:"throttled"` // Dials over the rate limit
 }
 
-// Endpoint holds one peer's lane keys. It is not safe for concurrent use.
+// Endpoint holds one peer's lane keys. Only Open is safe for concurrent use.
 type Endpoint struct {
 	Counters Counters
 
@@ -71,11 +72,14 @@ type Endpoint struct {
 	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
 	dials, accepts *gate.Gate
 
+	// opening is held to change sessions, and to use the keys that open datagrams.
+	opening sync.Mutex
+
 	askers askers
 	mtu    mtu.Watch
 	dial   *wire.Dial // set while one is being handled
 
-	received wire.Packet // reused, so that a datagram makes no garbage
+	received Opened // reused, so that a datagram makes no garbage
 }
 
 // NewEndpoint returns the endpoint of the holder of key. Only endpoints of the
@@ -94,25 +98,68 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 
 // Receive opens a datagram in place, and calls handle if it is a valid packet.
 func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire.Packet)) {
-	if d.HungUp {
-		e.hangUp(d.Path, handle)
+	e.Open(d, &e.received)
+	e.Take(now, &e.received, handle)
+}
+
+// Opened is a datagram that has been unsealed and decoded.
+type Opened struct {
+	datagram.Datagram
+	packet wire.Packet
+	lane   *session // nil for a plain one
+	valid  bool
+}
+
+// Open is the first half of Receive, which any goroutine may call. o uses the datagram's bytes until it has been given to Take.
+func (e *Endpoint) Open(d datagram.Datagram, o *Opened) {
+	o.Datagram, o.lane, o.valid = d, nil, false
+	switch {
+	case d.HungUp:
+	case len(d.Data) == 0 || !wire.IsSealed(d.Data[0]):
+		o.valid = o.packet.Decode(d.Data) == nil
+	case len(d.Data) > wire.HeaderSize+wire.TagSize && len(d.Data) <= wire.WideDatagram:
+		lane, number := e.unseal(d.Data)
+		o.valid = lane != nil && o.packet.Decode(d.Data[:len(d.Data)-wire.TagSize]) == nil
+		o.lane, o.packet.Num = lane, number
+	}
+}
+
+// unseal decrypts a datagram in place. It returns no session for one that is forged, replayed or for no lane.
+func (e *Endpoint) unseal(data []byte) (*session, uint32) {
+	e.opening.Lock()
+	defer e.opening.Unlock()
+	local, low := wire.Header(data)
+	s := e.sessions[local]
+	if s == nil {
+		return nil, 0
+	}
+	number, ok := s.agreed().open(data, low)
+	if !ok {
+		return nil, 0
+	}
+	return s, number
+}
+
+// Take is the second half of Receive.
+func (e *Endpoint) Take(now time.Time, o *Opened, handle func(*wire.Packet)) {
+	if o.HungUp {
+		e.hangUp(o.Path, handle)
 		return
 	}
-	p := &e.received
-	var ok bool
-	if len(d.Data) > 0 && wire.IsSealed(d.Data[0]) {
-		ok = e.openSealed(now, d, p)
+	p, ok := &o.packet, o.valid
+	if o.lane != nil {
+		ok = ok && e.takeSealed(now, o)
 	} else {
-		ok = p.Decode(d.Data) == nil && e.openPlain(now, d, p)
+		ok = ok && e.takePlain(now, o.Datagram, p)
 	}
 	if !ok {
 		e.Counters.Rejected++
 		return
 	}
 	e.Counters.Received++
-	p.Addr = d.Remote
+	p.Addr = o.Remote
 	if begins(p.Msg) {
-		e.askers.note(d.Path)
+		e.askers.note(o.Path)
 	}
 	e.dial, _ = p.Msg.(*wire.Dial)
 	handle(p)
@@ -130,20 +177,13 @@ func begins(m wire.Message) bool {
 	return false
 }
 
-func (e *Endpoint) openSealed(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
-	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.WideDatagram {
+func (e *Endpoint) takeSealed(now time.Time, o *Opened) bool {
+	s, p, d := o.lane, &o.packet, &o.Datagram
+	s.keys = s.agreed()
+	if !s.keyed() { // the lane has closed since the datagram was opened
 		return false
 	}
-	local, low := wire.Header(d.Data)
-	s := e.session(local)
-	if s == nil {
-		return false
-	}
-	number, ok := s.open(d.Data, low)
-	if !ok || p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil {
-		return false
-	}
-	p.Num = number
+	s.proven, s.expected = true, max(s.expected, p.Num+1)
 	e.watchMTU(now, p, len(d.Data)) // first, since a slice's end cannot be completed if its start did not fit the line
 	if !s.history.Complete(p) {
 		return false
@@ -165,7 +205,7 @@ func (e *Endpoint) watchMTU(now time.Time, p *wire.Packet, size int) {
 	}
 }
 
-func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
+func (e *Endpoint) takePlain(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
 	switch m := p.Msg.(type) {
 	case *wire.Dial:
 		if !e.dials.Admits(now, d.Remote.Addr()) {
@@ -225,12 +265,8 @@ func (e *Endpoint) Send(p *wire.Packet) {
 // session returns the one with a name, or nil. It takes up the keys that the sender has agreed for it.
 func (e *Endpoint) session(local wire.ConnID) *session {
 	s := e.sessions[local]
-	if s == nil || s.keyed() {
-		return s
-	}
-	a := s.answer.Load()
-	if a != nil {
-		s.keys = a.keys
+	if s != nil && !s.keyed() {
+		s.keys = s.agreed()
 	}
 	return s
 }
@@ -252,7 +288,7 @@ func (e *Endpoint) dialling(local wire.ConnID) *session {
 	s := e.sessions[local]
 	if s == nil && len(e.sessions) < maxSessions {
 		s = e.handshaker.start(local)
-		e.sessions[local] = s
+		e.add(s)
 	}
 	return s
 }
@@ -279,10 +315,16 @@ func (e *Endpoint) accepting(local wire.ConnID) *session {
 		return nil
 	}
 	s := &session{name: local, peer: claimedID(e.dial), dial: *e.dial}
-	e.sessions[local] = s
+	e.add(s)
 	e.unproven = append(e.unproven, s)
 	e.Counters.Handshakes++
 	return s
+}
+
+func (e *Endpoint) add(s *session) {
+	e.opening.Lock()
+	defer e.opening.Unlock()
+	e.sessions[s.name] = s
 }
 
 // Forget drops a lane's keys.
@@ -291,6 +333,8 @@ func (e *Endpoint) Forget(local wire.ConnID) {
 		e.setPath(s, datagram.Path{})
 		s.keys = nil // the unproven list may still point to s
 		s.answer.Store(&answer{})
+		e.opening.Lock()
+		defer e.opening.Unlock()
 		delete(e.sessions, local)
 	}
 }

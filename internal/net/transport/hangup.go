@@ -11,7 +11,7 @@ import (
 func (e *Endpoint) hangUp(path datagram.Path, handle func(*wire.Packet)) {
 	for _, s := range slices.Clone(e.byAddr[path.Remote]) {
 		if s.path == path && s.keyed() {
-			handle(&wire.Packet{Addr: path.Remote, Local: s.name, Picture: s.name.Picture(), Num: uint32(s.received.next), Msg: &wire.Bye{}})
+			handle(&wire.Packet{Addr: path.Remote, Local: s.name, Picture: s.name.Picture(), Num: s.expected, Msg: &wire.Bye{}})
 		}
 	}
 }

@@ -15,11 +15,13 @@ import (
 
 // session is the cryptographic half of one lane.
 type session struct {
-	name    wire.ConnID
-	dialler bool
-	proven  bool // a sealed datagram has come, so the other end holds the key that it named
-	peer    identity.ID
-	path    datagram.Path // by which the other end last reached us
+	name     wire.ConnID
+	dialler  bool
+	proven   bool // a sealed datagram has come, so the other end holds the key that it named
+	peer     identity.ID
+	path     datagram.Path // by which the other end last reached us
+	history  wire.History
+	expected uint32 // the number after the highest that the node has been given
 
 	dial    wire.Dial              // kept for repeats
 	pending *pendingDial           // a dialler's, until the Accept comes
@@ -38,9 +40,9 @@ type keys struct {
 	out  cipher.AEAD
 	sent replayFilter
 
+	// These are under Endpoint.opening.
 	in       cipher.AEAD
 	received replayFilter
-	history  wire.History
 	nonce    nonce
 }
 
@@ -63,6 +65,15 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// agreed returns the keys, or nil. Any goroutine may call it.
+func (s *session) agreed() *keys {
+	a := s.answer.Load()
+	if a == nil {
+		return nil
+	}
+	return a.keys
+}
+
 func (s *session) keyed() bool { return s.keys != nil }
 
 // nonce is room for one. It is kept, so that a datagram makes no garbage.
@@ -83,19 +94,19 @@ func (k *keys) claim(number uint32) bool {
 	return true
 }
 
-// open decrypts a datagram in place, once, and returns its whole number.
-func (s *session) open(datagram []byte, low uint16) (number uint32, ok bool) {
-	if !s.keyed() {
+// open decrypts a datagram in place, once, and returns its whole number. k may be nil.
+func (k *keys) open(datagram []byte, low uint16) (number uint32, ok bool) {
+	if k == nil {
 		return 0, false
 	}
-	if number = wire.FullNumber(uint32(s.received.next), low); !s.received.fresh(uint64(number)) {
+	number = wire.FullNumber(uint32(k.received.next), low)
+	if !k.received.fresh(uint64(number)) {
 		return 0, false
 	}
 	header, body := datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
-	if _, err := s.in.Open(body[:0], s.nonce.of(number), body, header); err != nil {
+	if _, err := k.in.Open(body[:0], k.nonce.of(number), body, header); err != nil {
 		return 0, false
 	}
-	s.received.accept(uint64(number))
-	s.proven = true
+	k.received.accept(uint64(number))
 	return number, true
 }
