@@ -84,10 +84,11 @@ func (ch *child) movable(to *wire.Contact) bool {
 
 // Children are the peers that a node feeds, and the slots that they leave.
 type Children struct {
-	node  *local.Node
-	list  []*child    // largest subtree first
-	seats []*child    // by seat, less one; nil where that is free
-	looks unit.Bucket // one byte for each child that requests have had it look at
+	node            *local.Node
+	list            []*child    // largest subtree first
+	seats           []*child    // by seat, less one; nil where that is free
+	looks           unit.Bucket // one byte for each child that requests have had it look at
+	looksForWaiters unit.Bucket // the same, for openings
 
 	backloggedUntil      unit.Instant // the headroom is needed by a child that is catching up
 	promises             []promise

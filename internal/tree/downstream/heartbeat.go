@@ -80,7 +80,7 @@ func (st *Subtree) around(now unit.Instant, ch *child) []wire.Offer {
 	var below []wire.Offer
 	looks := 0
 	for sibling := range st.children.fromRandom() {
-		if looks++; looks > mostLooks && ch.leaf() {
+		if looks++; looks > mostLooks && (ch.leaf() || st.children.many()) {
 			break
 		}
 		if sibling == ch || sibling.summary == nil || !sibling.staying() {

@@ -51,6 +51,16 @@ func (cs *Children) lowest(count int, kinds ...func(*child) bool) (lowest group)
 }
 
 // mayLook reports whether there is the time to look at all the children for one request.
-func (cs *Children) mayLook(now unit.Instant) bool {
-	return !cs.many() || cs.looks.Take(now, 8*looksPerSecond, len(cs.list), tuning.ReportGap)
+func (cs *Children) mayLook(now unit.Instant) bool { return cs.affords(now, &cs.looks) }
+
+// forOpening returns the children among which to find a waiter: all, if there is the time.
+func (cs *Children) forOpening(now unit.Instant) group {
+	if cs.affords(now, &cs.looksForWaiters) {
+		return cs.list
+	}
+	return cs.some()
+}
+
+func (cs *Children) affords(now unit.Instant, looks *unit.Bucket) bool {
+	return !cs.many() || looks.Take(now, 8*looksPerSecond, len(cs.list), tuning.ReportGap)
 }

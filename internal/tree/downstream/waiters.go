@@ -25,10 +25,14 @@ func (st *Subtree) SetOwnWait(now unit.Instant, own *waitlist.Figures) { st.ownW
 
 // branches yields the node's own viewer with a nil child, and then each child.
 func (st *Subtree) branches(yield func(*child, *waitlist.Branch) bool) {
+	st.branchesOf(st.children.list, yield)
+}
+
+func (st *Subtree) branchesOf(children group, yield func(*child, *waitlist.Branch) bool) {
 	if !yield(nil, &st.ownWait) {
 		return
 	}
-	for _, ch := range st.children.list {
+	for _, ch := range children {
 		if ch.counts() && ch.waiters != nil && !yield(ch, ch.waiters) {
 			return
 		}
@@ -75,7 +79,9 @@ func (st *Subtree) PassOpenings(now unit.Instant, openings []wire.Opening) (own 
 		if v.For >= wire.ReachClassCount {
 			continue
 		}
-		ch, found := waitlist.Choose(now, st.branches, &v, st.node.Rand)
+		among := st.children.forOpening(now)
+		branches := func(yield func(*child, *waitlist.Branch) bool) { st.branchesOf(among, yield) }
+		ch, found := waitlist.Choose(now, branches, &v, st.node.Rand)
 		i := slices.IndexFunc(parcels, func(p parcel) bool { return p.to == ch && len(p.list) < wire.MaxOpenings })
 		switch {
 		case !found:
