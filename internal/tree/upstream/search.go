@@ -134,7 +134,7 @@ func (s *search) consider(offers ...wire.Offer) {
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
 		unwanted := o.ID == u.node.ID || u.indoors.bars(s) || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
 		unwanted = unwanted || (atOrigin || slices.Contains(u.node.Conns.Origins, o.Via)) && s.intent != wire.Climb && u.asker.sparesOrigin()
-		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o) {
+		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o, len(s.queue)) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
 			s.markTried(o.ID)
@@ -142,10 +142,10 @@ func (s *search) consider(offers ...wire.Offer) {
 	}
 }
 
-// mayReach reports whether a dial is worth trying. A viewer in need also tries a relay that may be open without knowing it.
-func (s *search) mayReach(o *wire.Offer) bool {
+// mayReach reports whether a dial is worth trying. With few others to try, a viewer in need also tries a relay that may be open without knowing it.
+func (s *search) mayReach(o *wire.Offer, others int) bool {
 	hoped := o.Contact
-	if s.intent == wire.Need && o.Room > 0 && hoped.Reach == wire.Cone && !hoped.Features.Has(wire.Browser) && len(s.queue) < 2 {
+	if s.intent == wire.Need && o.Room > 0 && hoped.Reach == wire.Cone && !hoped.Features.Has(wire.Browser) && others < 2 {
 		hoped.Reach = wire.Open
 	}
 	return s.u.node.Conns.CanReach(&hoped)
@@ -169,7 +169,7 @@ func (s *search) retryDue(now unit.Instant) {
 	u := s.u
 	for i := len(s.attempts) - 1; i >= 0; i-- {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
-		case l.Dialling() && !l.Indoors() && !u.node.Conns.CanReach(&l.Peer.Contact): // the node has learnt more about its own NAT
+		case l.Dialling() && !l.Indoors() && !s.mayReach(&l.Peer, 0): // the node has learnt more about its own NAT
 			u.node.Conns.Close(now, l.Conn)
 		case now < s.due(a):
 		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt+2*l.SetupTime():
