@@ -114,7 +114,7 @@ func (s *screen) advance(now unit.Instant) unit.Instant {
 	if !s.standsIn || !waiting(s.smallState) {
 		return next
 	}
-	// A new node has taken the place of the one that was playing, and does not know how old the picture is.
+	// The node that was playing has gone, and a new one does not know how old the picture is.
 	behindAt := s.lastSmall.began.Add(playout.MaxLag)
 	if now >= behindAt {
 		s.tellSmall(playout.Behind)

@@ -93,6 +93,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 		v.neededAt = now
 	}
 	if v.small == nil {
+		v.screen.smallState = playout.Joining
 		if v.neededAt == now {
 			v.join(now)
 		}
