@@ -21,6 +21,15 @@ const overAnnouncement = `{
 		.map((e) => e.id).concat(a.top < stage.top || a.bottom > stage.bottom ? ["stage"] : []).join()
 }`
 
+// pretending lets a test change what the node says of itself.
+const pretending = `self.Worker = class extends Worker {
+	constructor(...args) {
+		super(...args);
+		this.addEventListener("message", ({data: {status}}) => status && Object.assign(status, self.pretend));
+	}
+};
+addEventListener("umbra-status", ({detail}) => (self.pretended = detail.name));`
+
 func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--title", "Totality from Luxor")
@@ -28,7 +37,8 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	origin.control("announce", fmt.Sprintf(`{"text":%q,"seconds":600}`, warning), http.StatusNoContent)
 	origin.control("mark", `{"name":"Second contact"}`, http.StatusNoContent)
 	address := serveSite(t, origin.Link).HTTP
-	pages := map[string]*page{"en": openPage(t, address), "ar": openPage(t, address+"/?lang=ar")}
+	pages := map[string]*page{"en": openPrepared(t, address, pretending), "ar": openPrepared(t, address, pretending)}
+	pages["ar"].visit(address + "/?lang=ar")
 	check := func(state string, reached func(*page)) {
 		for language, p := range pages {
 			p.asDesktop()
@@ -55,8 +65,33 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	check("waiting", shows("#state[data-tone=degraded]"))
 	encoder := publishClock(t, origin.RTMPURL)
 	check("live", shows("#state[data-tone=good]"))
+	for state, status := range map[string]string{
+		"joining":   `state: "joining"`,
+		"queued":    `state: "queued", wait_s: 90`,
+		"too-slow":  `state: "queued", waiting_for: "download"`,
+		"behind":    `state: "behind"`,
+		"displaced": `state: "behind", waiting_for: "room"`,
+		"cut-off":   `state: "joining", parent: "", unanswered_s: 60`,
+		"refused":   `state: "refused"`,
+		"ended":     `state: "ended", origin_time_ms: Date.now() + 60000`,
+		"small":     `showing: {picture: "small", state: "live", why: "slow-line", small_offered: true}`,
+	} {
+		for _, p := range pages {
+			eval[bool](p, "!!(self.pretend = {name: %q, %s})", state, status)
+		}
+		check(state, func(p *page) {
+			eventually(t, "the page to be "+state, func() bool { return eval[bool](p, "self.pretended === %q", state) })
+		})
+	}
+	for _, p := range pages {
+		eval[bool](p, "delete self.pretend")
+	}
+	check("paused", func(p *page) {
+		eval[bool](p, `!document.getElementById("picture").pause()`)
+		shows("#state[data-tone=plain]")(p)
+	})
 	encoder.kill()
-	check("offline", shows("#curtain.note"))
+	check("offline", shows("#state[data-tone=degraded]"))
 	if direction := eval[string](pages["ar"], "getComputedStyle(document.body).direction"); direction != "rtl" {
 		t.Errorf("Arabic runs %s", direction)
 	}
