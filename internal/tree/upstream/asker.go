@@ -63,6 +63,7 @@ type asker struct {
 
 	toldOfSmall bool           // an answer has said that there is a small picture
 	smallAt     netip.AddrPort // the last entry peer that said that it is in that picture's tree
+	guesses     bool           // the viewer has given the full picture up, and none of its entry peers is known to be in this tree
 	hurried     bool           // the next question is for open relays
 	hurriedOnce bool           // no later one will be
 	spread      bool           // the question to the origin has been put off once
@@ -123,7 +124,7 @@ func (a *asker) askSoon(now unit.Instant) {
 	f, originAt := &a.u.finder, now
 	if len(a.entries) > 0 {
 		a.entry.ask(now)
-		if f.intent == wire.Join {
+		if f.intent == wire.Join && !a.guesses {
 			originAt = max(now, f.began.Add(tuning.EntriesFirst+2*a.setupTime()))
 		}
 	}
@@ -283,7 +284,7 @@ func (a *asker) bringing(now unit.Instant) int {
 
 // followTwin has a new node in the small picture's tree first ask a peer that the full one has a way to. Its other entry peers come last.
 func (a *asker) followTwin(full *asker) {
-	a.toldOfSmall = true
+	a.toldOfSmall, a.guesses = true, full.u.rest.forgone && !full.smallAt.IsValid() && len(a.entries) == 0
 	for _, entry := range full.entries {
 		if !slices.Contains(a.entries, entry) {
 			a.entries = append(a.entries, entry)
