@@ -3,6 +3,7 @@
 // Pagebench measures the page that needs no install in a real browser, on the lab's shaped lines. It needs root, ffmpeg and the browser.
 //
 //	go run ./tools/pagebench -umbra bin/umbra                            # tap to picture, and camera to screen, three hops down
+//	go run ./tools/pagebench -umbra bin/umbra -download 0.7              # the same on a slow line
 //	go run ./tools/pagebench -umbra bin/umbra -children 5 -trials 1 -hold 1h  # what relaying costs
 package main
 
@@ -35,6 +36,9 @@ var (
 	download = flag.Float64("download", 50, "the browser's download in Mbps")
 )
 
+// forgetting is how long a parent may go on counting a browser that was killed. Until then it has less upload to spare for the next.
+const forgetting = 8 * time.Second
+
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
@@ -50,6 +54,9 @@ func main() {
 	w := newWorld(ctx)
 	var taps, lags []float64
 	for trial := range *trials {
+		if trial > 0 {
+			time.Sleep(forgetting)
+		}
 		r := w.trial(ctx, trial)
 		taps, lags = append(taps, r.tapS), append(lags, r.lagsS...)
 	}

@@ -38,25 +38,29 @@ const listen = Object.getOwnPropertyDescriptor(Worker.prototype, "onmessage").se
 if (!%t) Object.defineProperty(Worker.prototype, "onmessage", {set(take) { listen.call(this, (e) => e.data.kind === "segment" || take(e)) }});
 const video = document.querySelector("video"), sample = {stalls: 0, chunks: 0, bytes: 0};
 addEventListener("umbra-status", ({detail}) => {
-	sample.loadedMs = performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
+	sample.loadedMs ??= performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
 	sample.startedMs ??= performance.now();
 	if (detail.parent) sample.placedMs ??= performance.now();
 	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps, heap: detail.memory.heap_bytes, webAssembly: detail.memory.webassembly_bytes});
 });
-addEventListener("umbra-played", ({detail}) => {
+for (const picture of ["umbra-played", "umbra-played-small"]) addEventListener(picture, ({detail}) => {
 	if (detail.bytes) Object.assign(sample, {playedMs: sample.playedMs ?? performance.now(), chunks: sample.chunks + 1, bytes: sample.bytes + detail.bytes.length});
 });
 video.addEventListener("waiting", () => sample.movingMs && sample.stalls++);
 video.requestVideoFrameCallback(function look(_, frame) {
-	if (frame.presentedFrames > 1 && !video.paused) sample.movingMs = performance.now();
-	else video.requestVideoFrameCallback(look);
+	if (frame.presentedFrames < 2 || video.paused) return video.requestVideoFrameCallback(look);
+	sample.movingMs = performance.now();
+	const files = performance.getEntries().filter(({name}) => !/sample|added-/.test(name));
+	sample.siteBytes = files.reduce((sum, {encodedBodySize = 0}) => sum + encodedBodySize, 0);
+	sample.reloaded = files.some(({type}) => type === "reload");
 });
 setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...sample, atMs: performance.now(), lagMs: %s})}), 1037);`
 
 type sample struct {
 	AtMS, LoadedMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
 	Heap, WebAssembly                                              int64
-	Depth, Children, Gaps, Stalls, Chunks, Bytes                   int
+	Depth, Children, Gaps, Stalls, Chunks, Bytes, SiteBytes        int
+	Reloaded                                                       bool
 }
 
 type result struct {
@@ -147,10 +151,14 @@ func (w *world) trial(ctx context.Context, number int) result {
 			from, busyBefore = s, busy
 		}
 	}
-	if r.tapS = s.MovingMS / 1000; r.tapS == 0 {
+	if s.Reloaded {
+		check(fmt.Errorf("the page of trial %d has reloaded itself, so its times do not count from the tap", number))
+	}
+	r.tapS = s.MovingMS / 1000
+	if r.tapS == 0 {
 		r.tapS = math.Inf(1)
 	}
-	fmt.Printf("trial %d: loaded %.2f s, started %.2f s, parent %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls, %d kB a chunk; lag %s\n",
-		number, s.LoadedMS/1000, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, s.Bytes/max(s.Chunks, 1)/1000, spread(r.lagsS))
+	fmt.Printf("trial %d: %d kB, loaded %.2f s, started %.2f s, parent %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls, %d kB a chunk; lag %s\n",
+		number, s.SiteBytes/1000, s.LoadedMS/1000, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, s.Bytes/max(s.Chunks, 1)/1000, spread(r.lagsS))
 	return r
 }
