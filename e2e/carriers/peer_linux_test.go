@@ -131,9 +131,9 @@ func (p *peer) tap() *peer {
 func (w *world) prepareBrowser(name string, l line, program, before string) *peer {
 	p := w.addPeer(name, l)
 	p.tapped = make(chan struct{})
-	node, err := browserNode()
+	files, err := plainSite()
 	must(w.t, err)
-	files, err := site.Build(w.ctx, site.Config{Link: w.link}, node)
+	files, err = site.WithLink(w.ctx, files, w.link)
 	must(w.t, err)
 	var listener net.Listener
 	must(w.t, p.host.Do(func() (err error) {

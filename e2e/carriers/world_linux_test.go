@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"umbra"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/site"
 	"umbra/internal/base/lacking"
@@ -51,7 +51,22 @@ var (
 		path := filepath.Join(fabric.Scratch, "umbra")
 		return path, launch.Build(context.Background(), path, "")
 	})
-	browserNode = sync.OnceValues(func() (site.Files, error) { return site.Node(context.Background(), umbra.Source) })
+	// The program writes the site, since packing it takes ten times as long under the race detector.
+	plainSite = sync.OnceValues(func() (site.Files, error) {
+		path, err := program()
+		if err != nil {
+			return nil, err
+		}
+		dir := filepath.Join(fabric.Scratch, "site")
+		link := invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "127.0.0.1", Port: 1}}}
+		write := exec.Command(path, "site", link.String(), "--out", dir)
+		write.Stderr = os.Stderr
+		err = fabric.Run(write)
+		if err != nil {
+			return nil, fmt.Errorf("umbra site: %w", err)
+		}
+		return site.Read(os.DirFS(dir), ".")
+	})
 )
 
 func must(t *testing.T, err error) {
