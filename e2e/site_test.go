@@ -33,7 +33,7 @@ import (
 	"umbra/lab/browser"
 )
 
-const siteLimit = 1_500_000 // bytes, compressed
+const siteLimit = 900_000 // bytes, compressed
 
 // someLink leads nowhere.
 var someLink = invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "127.0.0.1", Port: 1}}}.String()

@@ -31,7 +31,7 @@ func thirdPartyNotices(env []string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dirs := map[string]string{"hls.js, cml-608, fzstd and uPlot": vendorDir}
+	dirs := map[string]string{"hls.js, cml-608 and uPlot": vendorDir}
 	for line := range strings.Lines(modules) {
 		name, dir, _ := strings.Cut(strings.TrimSpace(line), "\t")
 		dirs[name] = dir

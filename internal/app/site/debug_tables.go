@@ -3,8 +3,7 @@ package site
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
-	"slices"
+	"strings"
 )
 
 // Go's table of functions begins with functionsMagic, which changes whenever its layout does.
@@ -20,54 +19,98 @@ type functionsHeader struct {
 	Names, Units, Files, Tables, Entries uint64
 }
 
-// function is the start of the runtime's _func, which the offsets of MoreTables tables follow.
+// function is the start of the runtime's _func. The offsets of its other tables follow, and then those of its data.
 type function struct {
 	Entry, Name, Args, DeferReturn    uint32
 	StackTable, FileTable, LinesTable uint32
-	MoreTables, Unit, StartLine, Kind uint32
+	TableCount, Unit, StartLine       uint32
+	Kind, Flags, Padding, DataCount   uint8
 }
 
-// clearDebugTables zeroes what only a stack trace reads: the files, the line numbers and the functions' names.
-// Packages runtime and reflect keep their names, since the runtime recognises some of their functions by those.
-func clearDebugTables(memory []byte) {
+const (
+	// stackMapTable is the only one of a function's other tables that the runtime reads in a browser, apart from stack traces.
+	stackMapTable = 1
+	// Of a function's data, it needs those before inlineData, and deferData.
+	inlineData, deferData = 3, 4
+	noData                = ^uint32(0)
+)
+
+// clearDebugTables zeroes what only a stack trace reads, such as the files, the line numbers and the functions' names. It returns those names.
+func clearDebugTables(memory []byte) (names []string) {
 	start := bytes.Index(memory, []byte(functionsMagic))
 	if start < 0 {
-		return // a later Go has another layout, and its page is a tenth larger
+		return nil // a later Go has another layout, and its page is larger
 	}
 	all, order := memory[start:], binary.LittleEndian
 	var header functionsHeader
 	binary.Decode(all, order, &header)
-	tables, entries := all[header.Tables:header.Entries], all[header.Entries:]
-	needed := map[uint32]bool{uint32(len(tables)): true} // by each table's offset; equal tables are stored once
-	names := []byte("\x00" + blankName + "\x00")         // offset zero stands for no name
+	entries, keptNames, keptTables := all[header.Entries:], newPool(), newPool()
+	keepTable := func(offset uint32) uint32 { return keptTables.add(tableAt(all[header.Tables:], offset)) }
 	for i := range header.Count {
 		entry := entries[order.Uint32(entries[8*i+4:]):]
 		var f function
 		size, _ := binary.Decode(entry, order, &f)
-		for _, table := range []uint32{f.FileTable, f.LinesTable} {
-			if !needed[table] {
-				needed[table] = false
+		offsets := make([]uint32, f.TableCount+uint32(f.DataCount))
+		binary.Decode(entry[size:], order, offsets)
+
+		name, _, _ := bytes.Cut(all[header.Names+uint64(f.Name):], []byte{0})
+		names = append(names, string(name))
+		f.Name, f.StackTable = keptNames.add(shortName(string(name))+"\x00"), keepTable(f.StackTable)
+		f.FileTable, f.LinesTable, f.Unit, f.StartLine = 0, 0, 0, 0
+		for j, offset := range offsets {
+			switch data := j - int(f.TableCount); {
+			case data < 0 && j == stackMapTable:
+				offsets[j] = keepTable(offset)
+			case data < 0:
+				offsets[j] = 0
+			case data >= inlineData && data != deferData:
+				offsets[j] = noData
 			}
 		}
-		needed[f.StackTable] = true
-		for j := range int(f.MoreTables) {
-			needed[order.Uint32(entry[size+4*j:])] = true
-		}
-		name, _, _ := bytes.Cut(all[header.Names+uint64(f.Name):], []byte{0})
-		if bytes.HasPrefix(name, []byte("runtime.")) || bytes.HasPrefix(name, []byte("reflect.")) {
-			f.Name, names = uint32(len(names)), append(append(names, name...), 0)
-		} else {
-			f.Name = 1
-		}
-		f.FileTable, f.LinesTable, f.Unit, f.StartLine = 0, 0, 0, 0
 		binary.Encode(entry, order, f)
+		binary.Encode(entry[size:], order, offsets)
 	}
-	offsets := slices.Sorted(maps.Keys(needed))
-	for i, offset := range offsets {
-		if !needed[offset] {
-			clear(tables[offset:offsets[i+1]])
-		}
+	clear(all[header.Names:header.Entries])
+	copy(all[header.Names:], keptNames.bytes)
+	copy(all[header.Tables:], keptTables.bytes)
+	return names
+}
+
+// shortName keeps what the runtime recognises functions by: that they are its own, and two names of package reflect.
+func shortName(name string) string {
+	switch {
+	case name == "reflect.makeFuncStub", name == "reflect.methodValueCall":
+		return name
+	case strings.HasPrefix(name, "runtime."):
+		return strings.Replace(blankName, "?", "runtime", 1)
 	}
-	clear(all[header.Names:header.Tables])
-	copy(all[header.Names:], names)
+	return blankName
+}
+
+// tableAt returns one table. It is pairs of numbers, and ends at a zero after the first pair.
+func tableAt(tables []byte, offset uint32) string {
+	if offset == 0 {
+		return ""
+	}
+	table, end := tables[offset:], 0
+	for numbers := 0; numbers == 0 || numbers%2 == 1 || table[end] != 0; numbers++ {
+		_, size := binary.Uvarint(table[end:])
+		end += size
+	}
+	return string(table[:end+1])
+}
+
+// pool stores each of its strings once. Offset zero stands for none.
+type pool struct {
+	bytes   []byte
+	offsets map[string]uint32
+}
+
+func newPool() *pool { return &pool{[]byte{0}, map[string]uint32{"": 0}} }
+
+func (p *pool) add(s string) uint32 {
+	if _, found := p.offsets[s]; !found {
+		p.offsets[s], p.bytes = uint32(len(p.bytes)), append(p.bytes, s...)
+	}
+	return p.offsets[s]
 }

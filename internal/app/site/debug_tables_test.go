@@ -24,3 +24,12 @@ func TestAMethodKeepsANameThatTheRuntimeCanTakeApart(t *testing.T) {
 		t.Errorf("the method is called %q", name)
 	}
 }
+
+func TestOnlyWholeNamesOfTypesAreCleared(t *testing.T) {
+	const kept = "\x00\x04*int \x09*wire.Ask \x00\x0b*wire.Ask\x00\x00\x01\x09*wire.A"
+	memory := []byte("\x01\x09*wire.Ask" + kept)
+	clearTypeNames(memory)
+	if string(memory) != "\x01\x09*????????"+kept {
+		t.Errorf("got %q", memory)
+	}
+}

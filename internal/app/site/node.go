@@ -18,13 +18,13 @@ import (
 	"strings"
 
 	"filippo.io/edwards25519"
-	"github.com/klauspost/compress/zstd"
 )
 
 const (
-	// moduleFile is WebAssembly in zstd, which the page unpacks. Its name does not say so, because
-	// some hosts would then unpack it on the way, and many would not compress it if it were plain.
+	// moduleFile is the packed WebAssembly, with only the functions that watching needs.
 	moduleFile = "node.bin"
+	// restFile has the other functions, most of which are the replay's.
+	restFile = "rest.bin"
 	// glueFile is Go's JavaScript for running the module. It must come from the Go that compiled that.
 	glueFile = "wasm_exec.js"
 )
@@ -58,6 +58,7 @@ func sourceFiles(source fs.FS) Files {
 var inlined = []string{
 	"math/bits", "internal/byteorder", "crypto/internal/constanttime", "crypto/internal/fips140deps/...",
 	"crypto/internal/fips140/aes/...", "crypto/internal/fips140/edwards25519/field", "crypto/internal/fips140/sha256",
+	"crypto/internal/fips140/subtle", "crypto/internal/fips140/alias",
 }
 
 // Compile makes the files of the browser node with Go.
@@ -82,15 +83,16 @@ func Compile(ctx context.Context, source fs.FS) (Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	if module, err = shrink(module); err != nil {
+	files, err := packModule(module)
+	if err != nil {
 		return nil, err
 	}
 	root, err := runGo(ctx, dir, "env", "GOROOT")
 	if err != nil {
 		return nil, err
 	}
-	glue, err := os.ReadFile(filepath.Join(root, "lib", "wasm", glueFile))
-	return Files{moduleFile: packed(module), glueFile: glue}, err
+	files[glueFile], err = os.ReadFile(filepath.Join(root, "lib", "wasm", glueFile))
+	return files, err
 }
 
 // runGo runs the Go that built this program, with the modules that it downloaded then. So it works under
@@ -120,14 +122,6 @@ func runGo(ctx context.Context, dir string, args ...string) (string, error) {
 		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaint)
 	}
 	return strings.TrimSpace(string(out)), nil
-}
-
-// packWindow is how far back the packer looks. The page's unpacker moves that much memory after every 128 kB.
-const packWindow = 2 << 20
-
-func packed(module []byte) []byte {
-	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(packWindow), zstd.WithEncoderConcurrency(1)) // the options are valid
-	return packer.EncodeAll(module, nil)
 }
 
 func gzipped(data []byte) []byte {

@@ -85,44 +85,31 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 		return nil, err
 	}
 	assets.add(scripts, carriers)
-	for name, text := range assets {
-		if ext := path.Ext(name); (ext == ".js" || ext == ".css") && name != hlsLibrary { // that is minified
-			assets[name] = withoutLayout(text)
-		}
-	}
 	assets.add(scripts, node)
 	page := web.TabPage()
 
 	used := Files{}
 	assets.collect(used, anyName, "", page)
 	used["vendor/Apache-2.0.LICENSE"] = assets["vendor/Apache-2.0.LICENSE"] // of the captions' decoder, and of hls.js
-	used["vendor/fzstd.LICENSE"] = assets["vendor/fzstd.LICENSE"]
 	if cfg.Gateway == nil {
 		delete(used, hlsLibrary)
 	} else {
 		used["vendor/hls.js.LICENSE"] = assets["vendor/hls.js.LICENSE"]
 	}
+	used[loadScript] = assets[loadScript]
+	if err := used.shorten(); err != nil {
+		return nil, err
+	}
+	load := used[loadScript]
+	delete(used, loadScript)
 	folder := "umbra-" + used.hash()
 	page = bytes.Replace(page, []byte("<!--site-->"), head(b, cfg.Gateway, assets), 1)
 	page = bytes.ReplaceAll(page, []byte(`href="/"`), []byte(`href="./"`))
 	// The script must listen before the first file is asked for. That is also before the policy, which would forbid it.
-	page = bytes.Replace(page, []byte("<link"), fmt.Appendf(nil, "<script>\n%s</script>\n<link", assets[loadScript]), 1)
+	page = bytes.Replace(page, []byte("<link"), fmt.Appendf(nil, "<script>\n%s</script>\n<link", load), 1)
 	files := Files{Home: bytes.ReplaceAll(page, []byte(`="/assets/`), []byte(`="`+folder+"/"))}
 	files.add(folder, used)
 	return files, nil
-}
-
-// layout finds indentation, empty lines, and the comments that have their lines to themselves. They are a quarter of the scripts' download.
-var layout = regexp.MustCompile(`(?m)^[ \t]*(//.*|/\*([^*]|\*[^/])*\*/)?\n|^[ \t]+`)
-
-// withoutLayout keeps only those comments that hold a licence.
-func withoutLayout(text []byte) []byte {
-	return layout.ReplaceAllFunc(text, func(found []byte) []byte {
-		if bytes.Contains(found, []byte("Copyright")) {
-			return found
-		}
-		return nil
-	})
 }
 
 // WithLink returns a site that Build has made, for another link and with no gateway.
@@ -219,6 +206,6 @@ func head(b broadcast, gateway *url.URL, assets Files) []byte {
 	for _, name := range slices.Sorted(maps.Keys(imported)) {
 		text = fmt.Appendf(text, "\n  <link rel=\"modulepreload\" href=\"/assets/%s\">", name)
 	}
-	// The node is not named here, since WebKit would download it a second time for the script.
+	// loadScript asks for the node. If it were named here, WebKit would download it twice.
 	return text
 }

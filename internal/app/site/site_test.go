@@ -1,11 +1,11 @@
 package site
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +31,7 @@ func TestAnyChangeOfTheSourceRenamesTheNode(t *testing.T) {
 
 func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 	link := invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "2001:db8::1", Port: 7400}}}
-	node := Files{moduleFile: []byte("module"), glueFile: []byte("glue")}
+	node := Files{moduleFile: []byte("module"), restFile: []byte("rest"), glueFile: []byte("glue")}
 	gateway, err := ParseGateway(` HTTPS://live.example.org/a"</script>/ `)
 	if err != nil {
 		t.Fatal(err)
@@ -43,23 +43,25 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 		}
 		names, page := strings.Join(slices.Sorted(maps.Keys(files)), " "), string(files[Home])
 		for name, want := range map[string]bool{
-			"tab/node.bin": true, "tab/wasm_exec.js": true, "tab/links.js": true, "tab/replay.js": true, "base.css": true,
+			"tab/node.bin": true, "tab/rest.bin": true, "tab/wasm_exec.js": true, "tab/links.js": true, "tab/replay.js": true, "base.css": true,
 			"hls.light.min.js": cfg.Gateway != nil, "console.js": false, "viewer.js": false,
 		} {
 			if strings.Contains(names, name) != want {
 				t.Errorf("%s is in the site: %v", name, !want)
 			}
 		}
-		if strings.Contains(page, `="/`) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 3 {
+		if regexp.MustCompile(`\w="/`).MatchString(page) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 3 {
 			t.Errorf("the page has an absolute path, no origin or a stray tag:\n%s", page)
 		}
 	}
 }
 
-func TestOnlyLayoutAndWholeLinesOfCommentsAreLeftOut(t *testing.T) {
-	const code = "/** @type {A} */ (a).b();\nconst c = \"http://d\"; // e\n/**\n* Copyright f\n*/\n"
-	if got := string(withoutLayout([]byte("// a\n\n  /**\n   * b\n   */\n  " + code + "/* c */\n"))); got != code {
-		t.Errorf("got %q", got)
+func TestShortScriptsKeepTheirLicencesAndTheirText(t *testing.T) {
+	files := Files{"a.js": []byte("// Copyright b\n// c\n\n/**\n * Copyright d\n */\n// remark\nconsole.log(  \"http://e  /* f */\"  ); /* remark */\n")}
+	const want = "// Copyright b\n// c\n/**\n * Copyright d\n */\nconsole.log(\"http://e  /* f */\");\n"
+	err := files.shorten()
+	if err != nil || string(files["a.js"]) != want {
+		t.Errorf("got %q (%v)", files["a.js"], err)
 	}
 }
 
@@ -80,21 +82,5 @@ func TestANameThatThePageLacksIsReported(t *testing.T) {
 	leftOut, cfg.Link.Keepers = nil, origins[:1]
 	if b, err := describe(t.Context(), cfg); err != nil || len(b.Keepers) != 1 || !onlyReplay || leftOut == nil {
 		t.Errorf("with the origin's name gone, the page for the replay has %v (%v), and the report is %v", b.Keepers, err, leftOut)
-	}
-}
-
-func TestShrinkKeepsWhatMemoryStartsWith(t *testing.T) {
-	module := func(data ...byte) []byte {
-		return slices.Concat([]byte("\x00asm\x01\x00\x00\x00"), []byte{1, 1, 0, dataSection, byte(len(data))}, data, []byte{0, 1, 0})
-	}
-	two := module(2, 0, opConst, 4, opEnd, 1, 'b', 0, opConst, 1, opEnd, 1, 'a')
-	want := module(1, 0, opConst, 0, opEnd, 5, 0, 'a', 0, 0, 'b')
-	if got, err := shrink(two); err != nil || !bytes.Equal(got, want) {
-		t.Errorf("got %x (%v), want %x", got, err, want)
-	}
-	for cut := range len(two) - 3 {
-		if _, err := shrink(two[:cut]); err == nil {
-			t.Errorf("a module cut to %d bytes was taken", cut)
-		}
 	}
 }

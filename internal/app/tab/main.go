@@ -23,8 +23,10 @@ var worker = js.Global()
 func main() {
 	start := worker.Get("start")
 	broadcast := bytesOf(start.Get("key"))
-	obey := newReplayer(identity.Key(broadcast), start).obey
-	if !start.Get("replay").Truthy() {
+	var obey func(message js.Value)
+	if start.Get("replay").Truthy() {
+		obey = newReplayer(identity.Key(broadcast), start).obey // a watching page has not downloaded that code
+	} else {
 		n := newNode(broadcast, start)
 		obey = n.obey
 		worker.Call("setInterval", callback(n.report), statusEvery.Milliseconds())

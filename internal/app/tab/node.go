@@ -44,6 +44,7 @@ type node struct {
 	timer js.Value
 	ring  js.Func
 
+	line    line
 	willing bool      // to relay, by the user's choice and the kind of line
 	limit   unit.Rate // as last given to the viewer
 }
@@ -72,7 +73,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 		*transport.Endpoint
 		playout.Sink
 	}{n.endpoint, sink{n.output, chunk.Full}})
-	n.viewer.SaveData(n.clock.Peek(), start.Get("saveData").Bool())
+	n.line = line{download: unit.Rate(start.Get("downloadBps").Float()), savesData: start.Get("saveData").Bool()}
 	// The page is connected to one entry peer already, so that is asked first.
 	entries := addresses(start.Get("entries"))
 	if i := slices.IndexFunc(entries, func(a netip.AddrPort) bool { return a.String() == start.Get("first").String() }); i >= 0 {
@@ -99,6 +100,7 @@ func (n *node) turn(event func(now unit.Instant)) {
 		n.viewer.Woke(now)
 	}
 	event(now)
+	n.viewer.SaveData(now, n.line.wantsSmall(now, n.viewer))
 	n.limitUpload(now)
 	next := n.viewer.Advance(now)
 	n.carrier.Flush()
@@ -131,7 +133,7 @@ func (n *node) obey(message js.Value) {
 		n.willing = message.Get("on").Bool()
 		n.report()
 	case "save-data":
-		n.turn(func(now unit.Instant) { n.viewer.SaveData(now, message.Get("on").Bool()) })
+		n.line.savesData = message.Get("on").Bool()
 		n.report()
 	case "restart":
 		n.output.restart()

@@ -40,7 +40,7 @@ func (n *node) postStatus(now unit.Instant) {
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "shortages": c.Shortages, "sent_bytes": c.SentBytes,
 		},
 		"player":  object{"chunks": shown.Chunks, "skips": shown.Skips, "chunk_interval_s": shown.Interval.Seconds()},
-		"showing": showingOf(n.viewer.Showing(now)),
+		"showing": showingOf(n.line.explain(n.viewer.Showing(now))),
 		"memory":  object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
 		"notes":   string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}

@@ -1,4 +1,4 @@
-// Gets the page's scripts and styles loaded after a first try has failed. It stands in the page itself, before them.
+// Starts the node's download, and gets the page's scripts and styles loaded after a first try has failed. It stands in the page itself, before them.
 
 {
   const FILES = "script[type=module], link[rel=stylesheet]";
@@ -32,9 +32,17 @@
     const reloads = history.state?.reloads ?? 0;
     do await new Promise((later) => setTimeout(later, 1000 * Math.min(2 ** reloads, LONGEST_PAUSE_S)));
     while (!(await ask(location.href))?.ok);
-    history.replaceState({ reloads: reloads + 1 }, "");
+    history.replaceState({ ...history.state, reloads: reloads + 1 }, "");
     location.reload();
   };
+
+  // The node is asked for once the scripts are on their way. It then holds none of them up, and the line is never idle.
+  document.addEventListener("load", ({ target }) => {
+    if (self.earlyNode !== undefined || !self.RTCPeerConnection || !self.WebAssembly) return;
+    if (!(target instanceof HTMLLinkElement) || target.rel !== "stylesheet") return;
+    const download = new AbortController();
+    self.earlyNode = { download, answer: fetch(new URL("tab/node.bin", target.href), { signal: download.signal, priority: "low" }).catch(() => Response.error()) };
+  }, true);
 
   addEventListener("error", async ({ target }) => {
     if (recovering || !(target instanceof Element) || !target.matches(FILES)) return;

@@ -13,7 +13,6 @@ import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "./memory.js";
 import { DELAYED, missingFeature } from "./node.js";
-import { Replay } from "./replay.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
@@ -28,7 +27,7 @@ const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
 const KEEPERS = `umbra-keepers-${broadcast.key}`;
 let remembered = recall("localStorage", KEEPERS).split(" ").filter(Boolean);
 broadcast.keepers.push(...remembered);
-// The replay shows the title and the markers that this tab last had from the live show.
+// The replay starts with the title and the markers that this tab last had from the live show.
 const NOTES = `umbra-notes-${broadcast.key}`;
 // A page that was written after the origin's name had gone has only the replay.
 const onlyReplay = broadcast.origins.length === 0;
@@ -162,7 +161,9 @@ function follow(status) {
   showStage({ ...withProgramme, warnings: cutOffBy ? [cutOffBy] : [] });
 }
 
-function replay() {
+async function replay() {
+  const { Replay } = await import("./replay.js").catch(() => ({ Replay: undefined }));
+  if (!Replay) return void document.querySelector("script[type=module]")?.dispatchEvent(new Event("error")); // load.js then starts the page anew
   const live = JSON.parse(recall("sessionStorage", NOTES) || "{}");
   const recording = view.picture = new Replay(video, broadcast, live, (warnings) => showStage(null, warnings), giveUp);
   view.describe = () => recording.words();

@@ -1,6 +1,6 @@
 // Starts umbra in a Worker, where a hidden or busy page cannot hold up its timers.
 
-import { Decompress } from "../vendor/fzstd.js";
+import { assemble, unpack } from "./unpack.js";
 
 export const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
 
@@ -12,7 +12,7 @@ export function missingFeature() {
   if (!self.RTCPeerConnection) return "This browser has WebRTC switched off, or does not have it.";
   if (!self.WebAssembly) return "This browser has WebAssembly switched off, or does not have it.";
   if (!self.MediaSource && !self.ManagedMediaSource) return "This browser cannot play video that a page puts together. An iPhone needs iOS 17.1 or later.";
-  if (!self.TransformStream || !Array.prototype.findLast) return "This browser is too old.";
+  if (!Array.prototype.findLast) return "This browser is too old.";
   if (location.protocol === "file:") return "The page was opened as a file, and must come from a web server.";
   return "";
 }
@@ -25,20 +25,11 @@ const LONGEST_RETRY_MS = 8000;
 /** The browser has the file and cannot run it, so another try would not help. */
 class Unusable extends Error {}
 
-/** Few browsers can unpack zstd themselves. @returns {TransformStream<Uint8Array, Uint8Array>} */
-function unpacking() {
-  /** @type {Decompress} */
-  let unpacker;
-  return new TransformStream({
-    start(next) { unpacker = new Decompress((bytes) => bytes.length && next.enqueue(bytes)); },
-    transform(bytes) { unpacker.push(bytes); },
-    flush() { unpacker.push(new Uint8Array(), true); },
-  });
-}
-
-/** Compiles the node while it downloads. @param {boolean} again what a cache has may be what failed */
-async function compile(again) {
-  const download = new AbortController();
+/** Unpacks a part of the node while it downloads. @param {string} name @param {boolean} again what a cache has may be what failed */
+async function loadPart(name, again) {
+  const early = self.earlyNode; // load.js may have asked for the part that comes first
+  self.earlyNode = null;
+  const download = early?.download ?? new AbortController();
   let timer = 0;
   const progress = () => {
     clearTimeout(timer);
@@ -46,16 +37,38 @@ async function compile(again) {
   };
   try {
     progress();
-    const { ok, body } = await fetch(new URL("./node.bin", import.meta.url), { signal: download.signal, cache: again ? "reload" : "default" });
+    const { ok, body } = await (early?.answer ?? fetch(new URL(name, import.meta.url), { signal: download.signal, cache: again ? "reload" : "default" }));
     if (!ok || !body) throw new Error();
-    const watched = new TransformStream({ transform(bytes, next) { progress(); next.enqueue(bytes); } });
-    const module = body.pipeThrough(watched).pipeThrough(unpacking());
-    return await WebAssembly.compileStreaming(new Response(module, { headers: { "Content-Type": "application/wasm" } }));
+    const reader = body.getReader();
+    const next = () => reader.read().finally(progress).then(({ value }) => value);
+    const part = await unpack(next);
+    await next(); // the browser caches and times only a download that has been read to its end
+    return part;
   } catch (error) {
-    throw error instanceof WebAssembly.CompileError ? new Unusable(error.message) : error;
+    download.abort();
+    throw error;
   } finally {
     clearTimeout(timer);
   }
+}
+
+/** @param {boolean} whole also what only the replay needs @param {() => void} onFailure */
+async function compile(whole, onFailure) {
+  const names = whole ? ["./node.bin", "./rest.bin"] : ["./node.bin"];
+  const parts = names.map((name) => persist((again) => loadPart(name, again), onFailure));
+  return WebAssembly.compile(assemble(await Promise.all(parts)));
+}
+
+/** How fast the node came, in bits a second, or zero if that is unknown. */
+function downloadBps() {
+  const timing = /** @type {PerformanceResourceTiming | undefined} */ (performance.getEntriesByName(new URL("./node.bin", import.meta.url).href).at(-1));
+  return timing?.responseStart ? 8000 * timing.encodedBodySize / Math.max(1, timing.responseEnd - timing.responseStart) : 0;
+}
+
+/** A node that has stopped may have met a function that it lacks. So the page starts anew, with all of them. */
+function reloadWhole() {
+  history.replaceState({ ...history.state, wholeNode: true }, "");
+  location.reload();
 }
 
 /** @returns {Promise<Worker>} once its scripts have loaded */
@@ -109,12 +122,14 @@ export class Node {
       running?.terminate();
       take({ kind: "failed", why: `umbra cannot run in this page: ${why}.` });
     };
+    const whole = "replay" in start || !!history.state?.wholeNode;
+    const stopped = whole ? fail : reloadWhole;
     const delayed = () => failed || take({ kind: "delayed" });
     const prepared = persist(loadWorker, delayed).then((worker) => {
       running = worker;
-      worker.onerror = (event) => fail(event.message);
+      worker.onerror = (event) => stopped(event.message);
       worker.onmessage = (/** @type {MessageEvent<FromNode>} */ { data: message }) => {
-        if (message.kind === "failed") fail(message.why);
+        if (message.kind === "failed") stopped(message.why);
         else if (message.kind === "checked") this.#asking.shift()?.(message);
         else take(message);
       };
@@ -122,8 +137,8 @@ export class Node {
       return worker;
     });
     const key = Uint8Array.from(atob(start.key), (c) => c.charCodeAt(0));
-    this.#started = Promise.all([prepared, persist(compile, delayed)]).then(([worker, module]) => {
-      worker.postMessage({ ...start, kind: "start", module, key, loadedMs: performance.now() });
+    this.#started = Promise.all([prepared, compile(whole, delayed)]).then(([worker, module]) => {
+      worker.postMessage({ ...start, kind: "start", module, key, loadedMs: performance.now(), downloadBps: downloadBps() });
       take({ kind: "started" });
       return worker;
     }).catch((error) => void fail(error.message));

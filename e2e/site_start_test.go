@@ -1,0 +1,103 @@
+//go:build unix
+
+package e2e
+
+// What the page downloads before its first picture.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"umbra/internal/app/site/wasmpack"
+)
+
+// startLimit is in bytes, from a host that compresses nothing.
+const startLimit = 800_000
+
+// stopNode lets a test end the node as a function that it lacks would.
+const stopNode = `self.Worker = class extends Worker {
+	constructor(...args) {
+		super(...args);
+		self.stopNode = () => this.dispatchEvent(new ErrorEvent("error", {message: "unreachable"}));
+	}
+}`
+
+func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	files := siteFor(t, origin.Link)
+	var sizes sync.Map
+	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		sizes.Store(path.Base(r.URL.Path), len(files[strings.TrimPrefix(r.URL.Path, "/")]))
+		files.ServeHTTP(w, r)
+	}))
+	p := openPage(t, address+"/nothing")
+	p.prepare(stopNode)
+	p.visit(address + "/index.html?lang=ar") // the largest language
+	playing := func() bool { return eval[bool](p, `document.getElementById("picture").played.length > 0`) }
+	eventually(t, "a picture", playing)
+	total := 0
+	for name, size := range sizes.Range {
+		total += size.(int)
+		if name == "rest.bin" || name == "replay.js" {
+			t.Errorf("watching has needed %s. Is a function wrongly listed in site/watching.go?", name)
+		}
+	}
+	t.Logf("%d bytes came before the picture", total)
+	if total > startLimit {
+		t.Error("that is too many. Has internal/app/tab come to import a large package?")
+	}
+
+	eval[bool](p, "(setTimeout(stopNode), true)")
+	eventually(t, "the rest of the node to be fetched", func() bool {
+		_, fetched := sizes.Load("rest.bin")
+		return fetched
+	})
+	eventually(t, "a picture from the whole node", playing)
+}
+
+func TestThePageUnpacksEveryByteOfAModule(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte("package main\nfunc main() { println(0.1) }"), 0o644))
+	build := exec.Command("go", "build", "-o", "main.wasm", "main.go")
+	build.Dir, build.Env = dir, append(os.Environ(), "GOOS=js", "GOARCH=wasm", "GOFLAGS=")
+	must(t, build.Run())
+	wasm, err := os.ReadFile(filepath.Join(dir, "main.wasm"))
+	must(t, err)
+	module, err := wasmpack.Parse(wasm)
+	must(t, err)
+	module.Memory = module.Memory[:min(len(module.Memory), 200_000)&^3] // packing is slow under the race detector
+	packed, err := module.Pack()
+	must(t, err)
+	damaged := slices.Clone(packed)
+	damaged[len(damaged)/2] ^= 1
+
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServer(http.Dir("../internal/app/web/assets")))
+	for name, data := range map[string][]byte{"whole": packed, "damaged": damaged, "short": packed[:len(packed)-1], "another": []byte("<!doctype html>")} {
+		mux.HandleFunc("/"+name, func(w http.ResponseWriter, _ *http.Request) { w.Write(data) })
+	}
+	p := openPage(t, serve(t, mux)+"/tab/")
+	const unpack = `import("/tab/unpack.js").then(async ({unpack, assemble}) => {
+		const reader = (await fetch("/%s")).body.getReader(), part = await unpack(async () => (await reader.read()).value);
+		await WebAssembly.compile(assemble([part]));
+		return new Uint8Array(await crypto.subtle.digest("SHA-256", await new Blob([part.head, ...part.bodies, part.memory]).arrayBuffer())).toHex();
+	}).catch(String)`
+	sum := fmt.Sprintf("%x", sha256.Sum256(slices.Concat(module.Head, slices.Concat(module.Bodies...), module.Memory)))
+	for name, want := range map[string]string{"whole": sum, "damaged": "is damaged", "short": "is short", "another": "another file"} {
+		if got := eval[string](p, unpack, name); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", name, got, want)
+		}
+	}
+}
