@@ -22,6 +22,8 @@ the tests, because they name the lab, which a test forbids in the program. `go:e
 
 ## Size
 
+[A later entry](fast-start.md) halves what these steps left, and replaces zstd.
+
 Gzipped, on a trial program with the tree and the transport, which took 1.40 MB.
 
 | Step | Change | Taken |
