@@ -30,7 +30,7 @@ describes the product as it is today.
 - [Joining chunks into one stream for players](players.md)
 - [Keeping the browser's picture close to live](picture.md)
 - [Building and shrinking the browser's WebAssembly](webassembly-build.md), and [the replay in a browser](browser-replay.md)
-- [From the tap to the picture](browser-join.md), and [what a browser costs](browser-cost.md)
+- [From the tap to the picture](browser-join.md), [a fast start on a slow line](fast-start.md), and [what a browser costs](browser-cost.md)
 - [The console's picture of the tree](console.md), and [counting people](counting-people.md)
 - [The console's list of servers](fleet.md), and [the event's report](event-report.md)
 
