@@ -71,6 +71,23 @@ Testing on every line raised the lag in `weak-first` from 1.70 to 1.92 s, so onl
 | Shorten the first round of repairs on a path with much jitter | No change |
 | Report the counts that went to a failed parent as unsure, so that the console does not dip (not committed) | The console then showed too many viewers after a mass failure. Passing late counts on at once mended the dip that had been seen. |
 
+## After a rise of the rate
+
+Seven viewers that could each feed one at 1 Mbps can feed none at 2, and the origin can feed two. In 1 of 11 runs on real processes, one of those two lost a second.
+The first guess was that credit should end as soon as a child within the budget lags. But lending took those children only to 5 s behind, which loses nothing.
+The loss came afterwards, when a late orphan took the place of one of them for three seconds.
+
+| Change | Simulated runs in which one of the two was harmed | Real runs that failed |
+| --- | --- | --- |
+| None | 6 of 60 | 1 of 11 |
+| A relay's rank leaves out the children that it cannot feed | 9 of 60 | |
+| A viewer that was told to go does not report its parent as failed | 9 of 60 | |
+| Both | 0 of 60 | 5 of 33 |
+| **Both, a relay that can feed nobody ranks as a leaf, and an origin with a small picture lends only 2.5 s** | | 0 of 42 |
+
+The simulator cannot change the rate, so its runs halved every upload instead. That evicts children at once, where a rise of the rate only presses them, and the real runs' ranks at first left out only evicted children.
+The last row's two further changes were not tried apart.
+
 ## What is left
 
 - `relays-restart` loses about 4%, where the limit is 2.5%. The tree is whole again 3 to 4 s after the relays return, but they have no older slices, so each phone loses four or five chunks.

@@ -48,6 +48,47 @@ It has one new exception, because somebody must lose when a full tree loses a re
 the child has searched for 3 s, and the relay counts a shortage. It is thus stricter in two ways and looser in one.
 The alternative was to refuse every orphan for which no place is known, which gives up a branch to save a leaf. That was not built.
 
+### Evictions beside a free slot
+
+Three schedules with `sent-away` were traced, and each had a cause of its own.
+
+| Schedule of `random --lines` | Cause | Change |
+| --- | --- | --- |
+| 9053, at 53bbe8f6 | The check was wrong. It kept the free slot of a relay that had since moved indoors. | It forgets that slot. |
+| 20103, at e31b68fb | The child shunned the only free relay, which had failed it earlier. | A child that must go, and has nobody else to ask, shuns a relay for only 3 s. |
+| 89, with the full picture alone | A viewer behind a symmetric NAT dialled a relay that was open without knowing it, and gave the dial up at its next step. | It waits for the answer. |
+
+An evicted relay also could not offer its own slots while it still hung on its old parent. It now lets that parent go once it has lost the stream.
+For a time the check excused any dip in the upload of a relay that is in both trees. The dip must now cost a slot.
+It also passed an eviction that cost no second in crowds of 200 or more. That now applies from 2,000, because the stricter check has not been tried on larger crowds.
+
+## Both pictures on a narrow line
+
+With both pictures, 10 of 300 schedules had `lost-to-joiner`. In five of the eight that were traced, a downlink with little room beside the stream carried both.
+The full picture was 5 s late, so the small one had the newer seconds and kept the screen. Beside the small one, the full one never caught up, and lost a second every few seconds.
+
+Such a viewer now leaves the small tree as soon as the full picture plays in time. Its picture can stand still once, until the full one has reached the same second.
+It also no longer takes the small picture's share of its line for a line that is too slow. These are eight schedules that had failed, on six new network seeds each.
+
+| | `lost-to-joiner` | Full chunks played | Lost after admission | In neither picture |
+| --- | --- | --- | --- | --- |
+| Before | 14 of 48 | 80,355 | 2,201 | 4,494 |
+| **After** | 3 | 87,229 | 957 | 7,949 |
+| And the small node counts the full picture's bytes too | 3 | 87,096 | 876 | 7,923 |
+
+The last column is the price. Its likely cause is that narrow relays had been carrying the small picture for joiners, at the cost of their own seconds.
+**On the 300 ordinary schedules the gain is within chance:** 9 had `lost-to-joiner`, with 3,442 chunks lost for 3,617, and 9,207 in neither picture for 9,518.
+A first form left the small tree before the second that bridges the two pictures had come, and had 15.
+
+A viewer on a narrow line also skipped so little that it was at its limit again at once. Skipping a second further lost 249 chunks instead of 305, in 48 runs of six hard schedules with the full picture alone.
+
+The traces that remain have no common cause:
+
+- Chains of relays with round trips of over 0.5 s fall behind, in either picture.
+- A viewer that has lost the full picture joins the small tree as a newcomer, and can wait there beside other joiners.
+- A viewer that has twice given the full picture up for a slow line asks again as a joiner.
+- A viewer in need finds no place for many seconds while a joiner does. Why was not found.
+
 ## Joiners and late viewers
 
 These are 19 schedules that had lost chunks, with 12 seeds each. Each row adds to the one above.
