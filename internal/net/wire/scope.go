@@ -37,6 +37,22 @@ var specialPurpose = []struct {
 
 // ScopeOf classifies an address.
 func ScopeOf(a netip.Addr) Scope {
+	if a.Is4() && allPublic(a.As4()[0]) {
+		return Public
+	}
+	return scopeByRanges(a)
+}
+
+// allPublic reports whether every IPv4 address that begins with this byte is public. That spares most addresses the search of the ranges.
+func allPublic(first byte) bool {
+	switch first {
+	case 0, 10, 100, 127, 169, 172, 192, 198:
+		return false
+	}
+	return first < 224
+}
+
+func scopeByRanges(a netip.Addr) Scope {
 	switch a = a.Unmap(); {
 	case a.IsLoopback():
 		return Loopback

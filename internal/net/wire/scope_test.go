@@ -40,3 +40,18 @@ func TestAPeerCannotSteerAnotherIntoItsHome(t *testing.T) {
 		}
 	}
 }
+
+func TestTheShortcutToAScopeAgreesWithTheRanges(t *testing.T) {
+	var addrs []netip.Addr
+	for i := range 1 << 16 {
+		addrs = append(addrs, netip.AddrFrom4([4]byte{byte(i >> 8), byte(i), 0, 1}))
+	}
+	for _, special := range specialPurpose {
+		addrs = append(addrs, special.Addr())
+	}
+	for _, a := range addrs {
+		if ScopeOf(a) != scopeByRanges(a) {
+			t.Fatalf("%v has the scope %v, and by the ranges %v", a, ScopeOf(a), scopeByRanges(a))
+		}
+	}
+}
