@@ -8,6 +8,7 @@ package census
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -61,11 +62,27 @@ func (ts *tallies) add(t wire.Tally) {
 	sum.LagSum, sum.MaxLag = min(sum.LagSum+t.LagSum, mostLagSum), max(sum.MaxLag, t.MaxLag)
 }
 
-// list returns the current tallies that count anyone.
+// telling reports whether a tally is current, and counts anyone.
+func telling(t *wire.Tally, now uint32) bool {
+	return t.People != (wire.People{}) && current(t.Second, now)
+}
+
+// count returns the length of list.
+func (ts *tallies) count(now uint32) (count int) {
+	for i := range ts {
+		if telling(&ts[i], now) {
+			count++
+		}
+	}
+	return count
+}
+
+// list returns the telling tallies.
 func (ts *tallies) list(now uint32) (list []wire.Tally) {
-	for _, t := range ts {
-		if t.People != (wire.People{}) && current(t.Second, now) {
-			list = append(list, t)
+	list = slices.Grow(list, ts.count(now))
+	for i := range ts {
+		if telling(&ts[i], now) {
+			list = append(list, ts[i])
 		}
 	}
 	return list

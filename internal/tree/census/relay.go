@@ -104,7 +104,7 @@ func (r *Relay) holdsMany(parent *Link) bool {
 }
 
 // HoldsNew reports whether any counts have not been sent at all.
-func (r *Relay) HoldsNew() bool { return len(r.held.list(r.second)) > 0 }
+func (r *Relay) HoldsNew() bool { return r.held.count(r.second) > 0 }
 
 // Holds reports whether any counts wait to be passed on, or to be repeated.
 func (r *Relay) Holds() bool {
