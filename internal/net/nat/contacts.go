@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"hash/maphash"
 	"maps"
 	"net/netip"
 
@@ -14,10 +15,17 @@ const maxContacts = 2 * tuning.MaxSlots
 // contacts are the hosts that a NAT may let in because this peer has sent to them, so that their datagrams prove nothing.
 // A host that has only had answers to its own questions is not among them: it got in before anything was sent to it.
 type contacts struct {
-	hosts    map[netip.Addr]contact
+	hosts    map[hostKey]contact
 	prunedAt unit.Instant
 	forgotAt unit.Instant // the time of the last contact that did not fit
 }
+
+// A hostKey is a hash of an address, in a third of the memory. Two hosts with one key would only cost a test.
+type hostKey uint64
+
+var hostSeed = maphash.MakeSeed()
+
+func keyOf(host netip.Addr) hostKey { return hostKey(maphash.Comparable(hostSeed, host)) }
 
 type contact struct {
 	at unit.Instant
@@ -30,7 +38,7 @@ func (cs *contacts) recent(now unit.Instant, host netip.Addr) (contact, bool) {
 	if cs.forgotAt != 0 && now.Sub(cs.forgotAt) <= tuning.NATMemory {
 		return contact{invited: true}, true
 	}
-	if c, ok := cs.hosts[host]; ok && now.Sub(c.at) <= tuning.NATMemory {
+	if c, ok := cs.hosts[keyOf(host)]; ok && now.Sub(c.at) <= tuning.NATMemory {
 		return c, true
 	}
 	return contact{}, false
@@ -38,14 +46,14 @@ func (cs *contacts) recent(now unit.Instant, host netip.Addr) (contact, bool) {
 
 func (cs *contacts) add(now unit.Instant, host netip.Addr, invited bool) {
 	if cs.hosts == nil {
-		cs.hosts = map[netip.Addr]contact{}
+		cs.hosts = map[hostKey]contact{}
 	}
 	if now.Sub(cs.prunedAt) > tuning.NATMemory {
-		maps.DeleteFunc(cs.hosts, func(_ netip.Addr, c contact) bool { return now.Sub(c.at) > tuning.NATMemory })
+		maps.DeleteFunc(cs.hosts, func(_ hostKey, c contact) bool { return now.Sub(c.at) > tuning.NATMemory })
 		cs.prunedAt = now
 	}
-	if old, known := cs.hosts[host]; known || len(cs.hosts) < maxContacts {
-		cs.hosts[host] = contact{now, invited || old.invited}
+	if old, known := cs.hosts[keyOf(host)]; known || len(cs.hosts) < maxContacts {
+		cs.hosts[keyOf(host)] = contact{now, invited || old.invited}
 	} else {
 		cs.forgotAt = now
 	}
@@ -53,7 +61,7 @@ func (cs *contacts) add(now unit.Instant, host netip.Addr, invited bool) {
 
 // renew notes a datagram that keeps a NAT open to a host, if it was.
 func (cs *contacts) renew(now unit.Instant, host netip.Addr) {
-	if c, ok := cs.hosts[host]; ok && now.Sub(c.at) <= tuning.NATMemory {
-		cs.hosts[host] = contact{now, c.invited}
+	if c, ok := cs.hosts[keyOf(host)]; ok && now.Sub(c.at) <= tuning.NATMemory {
+		cs.hosts[keyOf(host)] = contact{now, c.invited}
 	}
 }

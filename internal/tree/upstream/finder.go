@@ -131,13 +131,14 @@ func (f *finder) makeRoom(now unit.Instant) {
 	if now < f.roomAt || !f.mayClimb(now) || now < n.Position.CalmUntil || u.monitor.late(now) {
 		return
 	}
-	offers := slices.DeleteFunc(append(u.parent.fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool {
-		return o.Free == 0 || scarce&nat.ServedBy(&o.Contact) != 0 || !n.Conns.CanReach(&o.Contact)
-	})
-	if len(offers) == 0 {
+	suits := func(o wire.Offer) bool {
+		return o.Free > 0 && scarce&nat.ServedBy(&o.Contact) == 0 && n.Conns.CanReach(&o.Contact)
+	}
+	if !slices.ContainsFunc(u.parent.fallbacks.All(), suits) && !slices.ContainsFunc(n.Position.Outside.All(), suits) {
 		return
 	}
 	if f.roomAt != 0 {
+		offers := slices.DeleteFunc(append(u.parent.fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool { return !suits(o) })
 		f.restart(now, wire.Displaced)
 		f.consider(offers...)
 	}

@@ -72,7 +72,7 @@ func (s *search) end(now unit.Instant) {
 	}
 }
 
-func (s *search) clearQueue() { s.queue = s.queue[:0] }
+func (s *search) clearQueue() { s.queue = nil }
 
 func (s *search) forget(l *link) {
 	if l.Dialling() && s.attemptOn(l) != nil {
