@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -220,7 +221,8 @@ func StatusOf(p peer.Status) Status {
 		s.Addr = p.Addr.String()
 	}
 	for i, c := range p.Children {
-		s.Children[i] = Child{c.Peer.Name, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
+		summary := cmp.Or(c.Summary, &wire.Summary{})
+		s.Children[i] = Child{c.Peer.Name, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(summary.Totals), relaysOf(summary.Climbers)}
 	}
 	if o := p.Origin; o.Run != 0 {
 		s.Origin = &Origin{Run: fmt.Sprintf("%08x%08x", o.Epoch, uint32(o.Run)), Pair: o.Pair, Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}

@@ -14,14 +14,14 @@ func TestRelaysGiveTheirSeatsFromTheChildDown(t *testing.T) {
 	grandchild, _ := wire.Route(0).Through(2)
 	deeper, _ := grandchild.Through(wire.MaxSeat)
 	var p peer.Status
-	p.Children = []tree.ChildStatus{{
-		Subtree: wire.Totals{Size: 9, Behind: 1, MaxDepth: 4},
+	p.Children = []tree.ChildStatus{{Summary: &wire.Summary{
+		Totals: wire.Totals{Size: 9, Behind: 1, MaxDepth: 4},
 		Climbers: []wire.Climber{
 			{Rank: wire.Rank{Size: 9}},
 			{Route: grandchild, Rank: wire.Rank{Size: 5, Upload: 20 * unit.Mbps}},
 			{Route: deeper, Rank: wire.Rank{Size: 2}},
 		},
-	}}
+	}}}
 	child := StatusOf(p).Children[0]
 	if want := []Relay{{[]int{2}, 5, 20}, {[]int{wire.MaxSeat, 2}, 2, 0}}; !reflect.DeepEqual(child.Relays, want) {
 		t.Errorf("relays are %v, want %v", child.Relays, want)

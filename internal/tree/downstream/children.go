@@ -278,9 +278,8 @@ type ChildStatus struct {
 	Upload unit.Rate
 	RTT    time.Duration
 
-	// Only an origin gives these, from the child's last summary, once there is one.
-	Subtree  wire.Totals
-	Climbers []wire.Climber
+	// Summary is the child's last, and is not to be changed. Only an origin gives it, once there is one.
+	Summary *wire.Summary
 }
 
 // Status describes the children, largest subtree first. The list must not be changed. A server's is up to a second old, because it takes megabytes.
@@ -300,8 +299,8 @@ func (cs *Children) describe() (children []ChildStatus) {
 	children = slices.Grow(children, len(cs.list))
 	for _, ch := range cs.list {
 		s := ChildStatus{Peer: ch.id(), Size: int(ch.rank.Size), Slots: int(ch.rank.Slots), Upload: ch.rank.Upload, RTT: ch.link.RTT}
-		if cs.node.Position.IsRoot() && ch.summary != nil {
-			s.Subtree, s.Climbers = ch.summary.Totals, slices.Clone(ch.summary.Climbers)
+		if cs.node.Position.IsRoot() {
+			s.Summary = ch.summary
 		}
 		children = append(children, s)
 	}
