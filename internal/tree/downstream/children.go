@@ -103,9 +103,6 @@ type Children struct {
 	awaited      awaited
 	tickets      *permit.Tickets // nil unless the node has been an origin
 
-	status   []ChildStatus // a server's last
-	statusAt unit.Instant
-
 	leafDelay   time.Duration // how far a leaf may fall behind this node
 	steadySince unit.Instant  // the tree has been full since then, and the children have kept up
 }
@@ -282,20 +279,8 @@ type ChildStatus struct {
 	Summary *wire.Summary
 }
 
-// Status describes the children, largest subtree first. The list must not be changed. A server's is up to a second old, because it takes megabytes.
-func (cs *Children) Status() []ChildStatus {
-	now := cs.node.Rounds.WakeAt()
-	if !cs.many() {
-		cs.status = nil
-		return cs.describe()
-	}
-	if cs.status == nil || now.Sub(cs.statusAt).Abs() >= time.Second {
-		cs.status, cs.statusAt = cs.describe(), now
-	}
-	return cs.status
-}
-
-func (cs *Children) describe() (children []ChildStatus) {
+// Status describes the children, largest subtree first.
+func (cs *Children) Status() (children []ChildStatus) {
 	children = slices.Grow(children, len(cs.list))
 	for _, ch := range cs.list {
 		s := ChildStatus{Peer: ch.id(), Size: int(ch.rank.Size), Slots: int(ch.rank.Slots), Upload: ch.rank.Upload, RTT: ch.link.RTT}
