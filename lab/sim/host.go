@@ -29,9 +29,6 @@ type host struct {
 	router  netmodel.Router
 	rivalry *rivalry // nil unless an upload has competed on its line
 
-	footprint  footprint // of its first process
-	surveyedAt time.Duration
-
 	household []*host // of the first host on a line: all that are on it, in the order in which they came
 	alone     [1]*host
 

@@ -26,13 +26,6 @@ const (
 type lan struct {
 	p     *process
 	paths []*lanPath
-	// inBrowser is the carrier that a browser's nodes are given. They ask it at each packet, so it lies within the process.
-	inBrowser browserOnLAN
-}
-
-type browserOnLAN struct {
-	conn.Connector
-	*lan
 }
 
 type lanPath struct {
@@ -52,8 +45,10 @@ type lanProbe struct {
 func (p *process) fitLAN(config *tree.ViewerConfig) {
 	p.lan = lan{p: p}
 	if connector, ok := config.Carrier.(conn.Connector); ok {
-		p.lan.inBrowser = browserOnLAN{connector, &p.lan}
-		config.Carrier = &p.lan.inBrowser
+		config.Carrier = struct {
+			conn.Connector
+			*lan
+		}{connector, &p.lan}
 		return
 	}
 	config.Carrier = struct {

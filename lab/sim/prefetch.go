@@ -19,7 +19,7 @@ func (sh *shard) prefetchHosts(running []int32, i int, now time.Duration) {
 	}
 	if valid(i + 2) {
 		h, box := sh.hosts[running[i+2]], &sh.mailboxes[running[i+2]]
-		prefetchAll(h.footprint)
+		prefetch(h.oneSeat[0])
 		prefetch(h.router.Table())
 		var last *event
 		for _, l := range box.letters {
@@ -33,19 +33,11 @@ func (sh *shard) prefetchHosts(running []int32, i int, now time.Duration) {
 		}
 	}
 	if valid(i + 1) {
-		sh.hosts[running[i+1]].prefetchProcess(now)
-	}
-}
-
-// surveyEvery is how often a viewer's footprint is found afresh.
-const surveyEvery = 1500 * time.Millisecond
-
-func (h *host) prefetchProcess(now time.Duration) {
-	for _, e := range h.footprint {
-		prefetchLines(e.from, e.bytes)
-	}
-	if p := h.seats[0]; p != nil && now-h.surveyedAt > surveyEvery && !p.isOrigin {
-		h.footprint, h.surveyedAt = h.footprint.of(p), now
+		if p := sh.hosts[running[i+1]].oneSeat[0]; p != nil {
+			if p.viewer != nil {
+				prefetch(p.viewer.Full)
+			}
+		}
 	}
 }
 

@@ -262,7 +262,6 @@ func (p *process) exit() {
 }
 
 func (p *process) vanish() {
-	p.host.footprint = nil
 	if p.host.active == p {
 		p.host.active = nil // or the host would keep the node's memory to the end of the run
 	}
