@@ -33,6 +33,9 @@ In both, any keeper that met the later run has its checkpoint. So a single origi
 If no keeper that answers has met that run, nothing tells the start from an ordinary one. Only the table's second row closes that, at its price, so the case stays with an expected failure.
 At first such a checkpoint also undid the operator's vouching, even if that run had archived nothing. Now it does so only if it names an entry that the origin lacked then, or is from a later time.
 
+**With a whole note, one keeper that stayed on is enough.** Before, three were needed while three earlier hosts were silent. So if three keepers went for good during a plain restart, the stations were refused until the operator vouched.
+That happened in 4 of 32 network seeds of random schedule 240, and now in none of 33. It had been taken for the slow paths of that schedule, until one run was played for twice as long.
+
 **The note made a test fail on its second run.** The first release signed no checkpoints, so its folder was not recognised as an upgrade. A note from a trial on a copy then counted against the real folder, whose stations were refused.
 The test of that release's data passed once after each boot and failed ever after. It now makes the trial and the upgrade itself, in a temporary folder of its own.
 

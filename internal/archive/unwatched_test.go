@@ -289,3 +289,17 @@ func TestAnOriginThatMovesBackUnseenByItsKeepersConfirmsNoList(t *testing.T) {
 	restartAll(append(early, s.origin)...)
 	knownbug.Open(t, "An origin that moves back to a computer which has stayed on, or starts from a snapshot from before the upgrade, believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
 }
+
+func TestAfterAPlainRestartOneKeeperThatStayedOnLetsTheStationsAdd(t *testing.T) {
+	s := newSwarm(t, 4)
+	s.origin.keepComputerOn()
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	s.origin.stop()
+	for _, h := range s.keepers[1:] {
+		h.stop()
+	}
+	s.origin.start()
+	s.addThreeKeepers()
+	must(t, s.addOneAs(east))
+}

@@ -180,8 +180,9 @@ func (r *Registrar) hasLaterCheckpoint() bool {
 func (r *Registrar) checkDisk(ctx context.Context) {
 	unread := r.unheardSinceDisk()
 	enough := placement.Quorum
-	if !areQuorum(unread) {
-		enough = 1 // it is an earlier keeper
+	r.noticeOtherRuns()
+	if !areQuorum(unread) || r.missedNothing() {
+		enough = 1 // it is an earlier keeper, and would know of a run on another computer
 	}
 	if r.heardSinceDisk() || r.countStayed(ctx) >= enough {
 		r.endDiskCheck()
