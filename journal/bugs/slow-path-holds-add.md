@@ -38,6 +38,15 @@ A path that has not shown 400 kbps gets only one connection from the sender. Giv
 | Three | 0 | 3 | 4 |
 
 It helps, but the connections then starve each other on an uplink of 100 kbps, where uploads fail outright (TestAKeeperOnANarrowUplinkMakesSeveralCopiesAtOnce).
-A sender would have to tell a lossy path from a narrow one, perhaps by whether its round trip grows.
+So a sender now tells a lossy path from a narrow one. A slow path gets three connections if it has lost under 5% of its packets, but some, and its round trip has grown by under 25 ms.
+These rows are from a later tree, with the mean time to send in brackets:
+
+| Runs that left a file unarchived, of 32 seeds | Schedule 5143 | 5067 | 205 |
+| --- | --- | --- | --- |
+| One connection | 4 (42 s) | 6 (22 s) | 3 (50 s) |
+| Three always | 0 (37 s) | 1 (17 s) | 2 (45 s) |
+| **Three where loss is random** | 0 (39 s) | 2 (19 s) | 4 (48 s) |
+
+Only the sending end sees the losses, so a keeper that pulls still uses one connection. Schedule 205 gains nothing beyond chance.
 
 **Tests.** TestASlowPathToOneKeeperDoesNotHoldAnUploadUp took 44 s and now takes 13 s. TestNoPieceIsSentTwiceWhereThatWouldNotHelp guards the cost.

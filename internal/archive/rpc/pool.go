@@ -54,7 +54,7 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 		}
 	}
 	// Connections that share a narrow line starve each other.
-	narrow = narrow || bulk > 0 && (e.Down.isSlow(to, e.Env.Now()) || e.Up.isSlow(to, e.Env.Now()))
+	narrow = narrow || bulk > 0 && e.mayBeNarrow(to)
 	e.mu.Lock()
 	var l *pooledConn
 	if links := e.pool[to]; len(links) > 0 {

@@ -182,6 +182,11 @@ type quicConn struct {
 func (c *quicConn) Peer() Contact { return Contact{Key: c.key, Addr: addrOf(c.RemoteAddr())} }
 func (c *quicConn) Close()        { c.CloseWithError(0, "") }
 
+func (c *quicConn) Congestion() Congestion {
+	s := c.ConnectionStats()
+	return Congestion{s.SmoothedRTT - s.MinRTT, s.PacketsSent, s.PacketsLost}
+}
+
 func (c *quicConn) Open(ctx context.Context) (Stream, error) {
 	s, err := c.OpenStreamSync(ctx)
 	return quicStream{s}, err

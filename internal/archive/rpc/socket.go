@@ -61,6 +61,7 @@ type Conn interface {
 	Context() context.Context // ends with the connection
 	Open(context.Context) (Stream, error)
 	Accept(context.Context) (Stream, error)
+	Congestion() Congestion
 	Close()
 }
 

@@ -32,6 +32,8 @@ type sender struct {
 	window, threshold float64
 	cutAt             uint32 // the last number sent before the window was cut
 	rtt, variation    time.Duration
+	leastRTT          time.Duration
+	losses            uint64
 	timeouts          int // in a row
 	paceAt            time.Duration
 	pinged            bool
@@ -56,11 +58,16 @@ type receiver struct {
 
 func (s *sender) measure(sample time.Duration) {
 	if s.rtt == 0 {
-		s.rtt, s.variation = sample, sample/2
+		s.rtt, s.leastRTT, s.variation = sample, sample, sample/2
 		return
 	}
+	s.leastRTT = min(s.leastRTT, sample)
 	s.variation += ((s.rtt - sample).Abs() - s.variation) / 4
 	s.rtt += (sample - s.rtt) / 8
+}
+
+func (s *sender) Congestion() rpc.Congestion {
+	return rpc.Congestion{Queued: s.rtt - s.leastRTT, Sent: uint64(s.num), Lost: s.losses}
 }
 
 func (s *sender) timeout() time.Duration {
@@ -151,7 +158,8 @@ func (c *conn) acknowledged(a ack) {
 		}
 		passed++
 		if _, early := slices.BinarySearch(a.early, f.seq); f.seq >= a.next && !early {
-			if c.lost = append(c.lost, f.frame); f.num > c.cutAt {
+			c.lost, c.losses = append(c.lost, f.frame), c.losses+1
+			if f.num > c.cutAt {
 				c.window = max(c.window*backOff, leastWindow)
 				c.threshold, c.cutAt = c.window, c.num
 			}
