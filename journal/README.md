@@ -114,7 +114,7 @@ describes the product as it is today.
 
 - [The checker](checker.md)
 - [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), and [the crowd on them](crowd-on-machines.md)
-- [The simulator's engine](simulator-engine.md), and [the archive in the simulator](simulator-archive.md)
+- [The simulator's engine](simulator-engine.md), [fitting a million viewers into one machine](simulator-million.md), and [the archive in the simulator](simulator-archive.md)
 - [What random fault schedules found](random-faults.md)
 - [The rules of the slots, checked at every step](slot-invariants.md)
 - [Where the tests' time goes](test-time.md)
