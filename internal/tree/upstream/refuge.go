@@ -32,18 +32,16 @@ type refuge struct {
 
 // seekRefuge dials the next server, ahead of all other candidates, if the viewer is about to lose chunks.
 func (f *finder) seekRefuge(now unit.Instant) {
-	u, r, servers := f.u, &f.refuge, f.u.node.OwnServers()
-	if len(servers) == 0 {
-		servers = u.supply.named
-	}
+	u, r := f.u, &f.refuge
 	lateness := u.player.Lateness(now)
 	urgent := f.cutOff() && lateness > refugeAfter || lateness > tuning.LeafLateness
 	if u.node.Small() && !nat.NeedsOpen(new(u.node.Conns.NAT.Self())) {
 		urgent = urgent && lateness > othersRefugeAfter
 	}
-	if !urgent || now < r.dueAt || len(servers) == 0 || len(f.attempts) >= 2*maxAttempts || !u.HearsOfSmall() || u.indoors.bars(&f.search) {
+	if !urgent || now < r.dueAt || len(u.supply.named) == 0 || len(f.attempts) >= 2*maxAttempts || !u.HearsOfSmall() || u.indoors.bars(&f.search) {
 		return
 	}
+	servers := u.servers()
 	if r.dueAt == 0 {
 		r.turn = u.node.Rand.IntN(len(servers))
 	}

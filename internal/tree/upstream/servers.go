@@ -66,21 +66,36 @@ func (a *asker) takeServers(from netip.AddrPort, m *wire.Welcome) (enough bool) 
 	return len(m.Servers) == wire.MaxAssigned
 }
 
-// nextToAsk returns the entry peer that the last answer has put first, or else the next of the viewer's own servers.
+// servers returns those that the viewer turns to: its own, and the link's if it has too few. A parent that has fallen silent is left out.
+func (u *Upstream) servers() []netip.AddrPort {
+	own, named := u.node.OwnServers(), u.supply.named
+	servers := slices.Clone(own)
+	for i := 0; i < len(named) && len(own) < wire.MaxAssigned; i++ {
+		addr := named[(i+int(uint16(u.node.ID.Tag())))%len(named)]
+		if !slices.Contains(own, addr) {
+			servers = append(servers, addr)
+		}
+	}
+	if i := slices.Index(servers, u.parent.last.Addr); i >= 0 && len(servers) > 1 && u.monitor.trouble == silent {
+		servers = slices.Delete(servers, i, i+1)
+	}
+	return servers
+}
+
+// nextToAsk returns the entry peer that the last answer has put first, or else the next of the viewer's servers.
 // If those are silent or have long been of no use, the entry peers have every other turn.
 func (a *asker) nextToAsk(now unit.Instant) netip.AddrPort {
-	servers := a.u.node.OwnServers()
-	doubted := a.unanswered >= len(servers) || now.Sub(a.askingSince) > tuning.ServersFirstFor
-	if len(servers) == 0 || a.entryIsNext {
+	if len(a.u.node.OwnServers()) == 0 || a.entryIsNext {
 		a.entryIsNext = false
 		return a.nextEntry()
 	}
-	a.entryIsNext = doubted
+	a.entryIsNext = a.unanswered >= wire.MaxAssigned || now.Sub(a.askingSince) > tuning.ServersFirstFor
 	return a.nextServer()
 }
 
+// nextServer may be called only if the viewer has servers of its own.
 func (a *asker) nextServer() netip.AddrPort {
-	servers := a.u.node.OwnServers()
+	servers := a.u.servers()
 	a.serverTurn++
 	return servers[(a.serverTurn-1)%len(servers)]
 }
@@ -89,7 +104,7 @@ func (a *asker) nextServer() netip.AddrPort {
 // and their handshakes alone would fill the origin's downlink.
 func (a *asker) sparesOrigin() bool {
 	n, size := a.u.node, max(1, a.u.down.Subtree.Totals().Size)
-	return a.unanswered < 3*len(n.OwnServers()) && n.Position.Depth() != 1 && n.Crowd()/size > tuning.MostCallers
+	return len(n.OwnServers()) > 0 && a.unanswered < 3*wire.MaxAssigned && n.Position.Depth() != 1 && n.Crowd()/size > tuning.MostCallers
 }
 
 // abandonOthers ends a joiner's other calls once one has been answered. An overloaded server would otherwise
