@@ -11,6 +11,10 @@ const (
 	leastFree = 4
 	// mostDark bounds the joiners without a picture that room is made for, as a share of the viewers. Anybody can stand in a queue and never take a place.
 	mostDark = 0.1
+	// largeTree is the number of the small picture's viewers beyond which the summaries bring desks only a part of the free slots.
+	largeTree = 4000
+	// largeTreeSpare is the free slots that are added for each further viewer, to make up for that.
+	largeTreeSpare = 0.06
 	// growthMemory is about the time over which the growth of the audience is averaged.
 	growthMemory = 3 * time.Second
 	// mostComing bounds the joiners that are expected, as a multiple of the viewers. A few who come together are no rush.
@@ -25,7 +29,7 @@ type demand struct {
 	fullRoom              float64 // free full slots
 	fullShort             bool    // those are kept for orphans
 
-	least float64       // free slots with no viewers
+	least float64       // free slots beside those for each viewer
 	spare float64       // free slots for each viewer
 	ahead time.Duration // for which the free slots should last
 }
@@ -39,6 +43,8 @@ func (r *Reserve) demandOf(c wire.ReachClass, full, small *Tree) demand {
 	d.dark = min(float64(small.Queued[c]), leastFree+mostDark*(d.onFull+d.onSmall))
 	if c == wire.StrictIPv4 {
 		d.least, d.spare, d.ahead = leastFree, r.Values.StrictSpare, r.Values.StrictAhead
+	} else {
+		d.least = largeTreeSpare * max(0, d.onSmall-largeTree)
 	}
 	return d
 }
