@@ -1,11 +1,13 @@
 package tree_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/decision"
 )
 
 // The viewer beside the first origin shows it, after its restart, what it signed itself in ignorance.
@@ -188,6 +190,49 @@ func TestARestartedOriginFollowsAReopeningOfAnEndThatTheOtherHeardLate(t *testin
 	w.backup.node.SetEnded(w.now, false)
 	w.run(8 * time.Second)
 	w.backup.Node = nil
+	w.start(w.first)
+	w.run(10 * time.Second)
+	w.expect("after its restart", playout.Live, viewers)
+}
+
+// Only the keepers have the end. Viewers show what the backup signed in ignorance, before or after the keepers answer.
+func TestAnOriginWithoutItsDiskKeepsAnEndThatOneOfThemWasNeverTold(t *testing.T) {
+	t.Parallel()
+	for _, backupReturns := range []bool{false, true} {
+		for _, keepersAnswerIn := range []time.Duration{0, 8 * time.Second} {
+			w := newTwins(t)
+			viewers := w.watch(3)
+			w.isolate(w.first.machine)
+			w.run(4 * time.Second)
+			w.first.node.SetEnded(w.now, true)
+			w.run(4 * time.Second)
+			logged, o := w.first.decisions.All(), map[bool]*twin{false: w.first, true: w.backup}[backupReturns]
+			w.first.Node, w.backup.Node, w.parted = nil, nil, nil
+			o.decisions, o.reserved = decision.Set{}, 0
+			w.start(o)
+			w.run(keepersAnswerIn)
+			o.node.Learn(w.now, logged...)
+			w.run(15 * time.Second)
+			when := fmt.Sprintf("with word from the keepers after %v", keepersAnswerIn)
+			w.expectEnded(when, true)
+			w.expect(when, playout.Ended, viewers)
+		}
+	}
+}
+
+// Its own later slices show a true reopening, though the backup never heard of the end.
+func TestAnOriginOnAnOldDiskFollowsItsOwnReopeningOfAnUntoldEnd(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	w.backup.Node = nil
+	w.run(4 * time.Second)
+	w.first.node.SetEnded(w.now, true)
+	w.run(2 * time.Second)
+	old := w.first.decisions
+	w.first.node.SetEnded(w.now, false)
+	w.run(5 * time.Second)
+	w.first.decisions = old
 	w.start(w.first)
 	w.run(10 * time.Second)
 	w.expect("after its restart", playout.Live, viewers)

@@ -39,8 +39,14 @@ func (s Set) WithReport(now unit.Instant, r offair.Report) Set {
 // Missed returns what the origins signed before they heard of each stretch, the latest word first.
 func (s Set) Missed() []offair.Missed { return s.MissedOf(s.OffAir()) }
 
-// WasUntold reports whether the end that stands could at first not be told to the origin with numbers like the given one.
-func (s Set) WasUntold(origin uint64) bool {
+// HeardAgain is the value of an EndHeard from the origin that had made the end itself, and forgotten it.
+const HeardAgain = "again"
+
+// Unheard reports whether the end that stands could not be told to the origin with numbers like the given one, and that one has not followed it since.
+func (s Set) Unheard(origin uint64) bool {
+	if heard := s.Get(EndHeard); heard.At >= s.Get(End).At && heard.Value != HeardAgain {
+		return false
+	}
 	return slices.ContainsFunc(s.Missed(), func(m offair.Missed) bool {
 		return m.IsUntold() && m.To == unit.Never && chunk.SameOrigin(m.Last, origin)
 	})

@@ -119,7 +119,6 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	}
 	b.service.cookie = b.random.Uint64() | 1
 	b.ending = ending{since: chunk.EpochOf(cfg.Reserved), until: now.Add(learnEndFor)}
-	b.recallUntold()
 	b.followDecisions()
 	b.recallOffAir()
 	if cfg.Reopen {

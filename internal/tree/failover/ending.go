@@ -21,6 +21,7 @@ type ending struct {
 	// The latest statement.
 	ended bool
 	at    unit.Instant
+	epoch uint32
 	// echo says that it is this origin's own, from its last run, and agreed with its decisions. It may then be as ignorant as they are.
 	echo bool
 
@@ -37,29 +38,30 @@ func (e *ending) agreed(now unit.Instant, m *wire.Beacon, ended bool) {
 		e.ended, e.at, e.untold = ended, max(e.at, now), false
 	}
 	if m.Duty == wire.Acting {
-		e.ended, e.at, e.since, e.echo = ended, m.Time, m.Epoch, false
+		e.ended, e.at, e.epoch, e.since, e.echo = ended, m.Time, m.Epoch, m.Epoch, false
 	}
 }
 
 // learnOfEnd takes the verified header of a peer's newest slice.
 func (b *Broadcaster) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
 	e, epoch := &b.ending, h.Pos.Epoch()
-	if e.untold || h.Time <= e.at || epoch < e.since || slices.Contains(e.own, epoch) {
+	if e.untold || h.Time <= e.at || epoch < e.since || slices.Contains(e.own, epoch) || b.cfg.Decisions.Unheard(chunk.Number(epoch, 0)) {
 		return
 	}
 	// A higher run began while this one acted, and so knows less of the show.
 	if b.origin != nil && (now >= e.until || b.duty() == wire.Acting && epoch > b.origin.Slicer.Epoch()) {
 		return
 	}
-	e.ended, e.at = h.Marks&chunk.Ended != 0, h.Time
+	e.ended, e.at, e.epoch = h.Marks&chunk.Ended != 0, h.Time, epoch
 	if e.echo = epoch == chunk.EpochOf(b.cfg.Reserved) && e.ended == b.cfg.Ended; b.origin != nil {
 		b.adopt(e.correct(b.cfg.Decisions))
 	}
 }
 
 // correct returns the decisions with the latest statement, if that is later and says otherwise.
+// An origin that never heard of an end cannot have reopened the broadcast, whatever it has signed.
 func (e *ending) correct(set decision.Set) decision.Set {
-	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf || e.echo {
+	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf || e.echo || set.Unheard(chunk.Number(e.epoch, 0)) {
 		return set
 	}
 	return set.Merge(decision.Decision{Key: decision.EndShown, Value: decision.EndValue(e.ended), Basis: decision.Decided, At: e.at})
@@ -68,7 +70,7 @@ func (e *ending) correct(set decision.Set) decision.Set {
 // weighEnd returns the merged decisions, with what this node knows of an end or a reopening that is new among them.
 func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.Set {
 	if merged.Get(decision.End) == b.cfg.Decisions.Get(decision.End) {
-		if ended, asOf := merged.Ended(); b.ending.untold && ended != b.cfg.Ended && b.cfg.Ended == (merged.Get(decision.End).Value != "") {
+		if ended, asOf := merged.Ended(); b.EndUntold() && ended != b.cfg.Ended && b.cfg.Ended == (merged.Get(decision.End).Value != "") {
 			return merged.Merge(merged.Next(max(now, asOf+1), decision.EndHeard, "")) // the other origin was shown what was signed without this decision
 		}
 		return merged
@@ -77,11 +79,22 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 		merged = b.ending.correct(merged)
 	}
 	hasSigned := len(b.ending.own) > 0 || b.cfg.Reserved != 0
-	awaited := merged.WasUntold(b.othersNumber() + chunk.Places) // the next epoch is like this origin's
-	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && (hasSigned || awaited) {
-		merged = merged.Merge(merged.Next(now, decision.EndHeard, ""))
+	if ended, _ := merged.Ended(); ended == b.cfg.Ended || ended != (merged.Get(decision.End).Value != "") || !hasSigned {
+		return merged
 	}
-	return merged
+	if merged.Unheard(b.othersNumber()) {
+		return merged.Merge(merged.Next(now, decision.EndHeard, decision.HeardAgain))
+	}
+	return merged.Merge(merged.Next(now, decision.EndHeard, ""))
+}
+
+// withHeard adds to a set that this origin has heard of the end, if the set says that it has not.
+func (b *Broadcaster) withHeard(now unit.Instant, set decision.Set) decision.Set {
+	if !set.Unheard(b.othersNumber() + chunk.Places) { // the next epoch is like this origin's
+		return set
+	}
+	_, asOf := set.Ended()
+	return set.Merge(set.Next(max(now, asOf+1, b.ending.at), decision.EndHeard, ""))
 }
 
 // SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin. It outranks all that peers show.
@@ -95,16 +108,10 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	b.adopt(b.withUntold(now, b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)))
 }
 
-// recallUntold finds at a start an end of this origin's that the other has never heard of. What that one has signed since shows no reopening.
-func (b *Broadcaster) recallUntold() {
-	set := b.cfg.Decisions
-	if end := set.Get(decision.End).At; set.WasUntold(b.othersNumber()) && set.Get(decision.EndHeard).At < end {
-		b.ending.untold, b.late.untoldEnd = true, end
-	}
-}
-
 // EndUntold reports whether the last end or reopening was made here, and the other origin has not confirmed it.
-func (b *Broadcaster) EndUntold() bool { return b.ending.untold }
+func (b *Broadcaster) EndUntold() bool {
+	return b.ending.untold || b.cfg.Decisions.Unheard(b.othersNumber())
+}
 
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.
 func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
