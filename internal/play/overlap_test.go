@@ -49,3 +49,32 @@ func TestAGatewayRepeatsNoPictureAtATakeover(t *testing.T) {
 		}
 	})
 }
+
+// Each second of a still picture or a very short loop looks like the last one before the takeover.
+func TestATakeoverDuringPicturesThatRepeatLeavesOutAtMostOneChunk(t *testing.T) {
+	still := func(c *media.Content) {
+		for i := range c.Video {
+			c.Video[i].Data, c.Video[i].IDR = c.Video[0].Data, true
+		}
+	}
+	cutShort := func(c *media.Content) { c.Video = c.Video[:5] }
+	for name, c := range map[string]struct {
+		last, each []byte
+		most       int
+	}{
+		"a still picture":      {second(t, 1, true, still), second(t, 1, true, still), 0},
+		"a loop of one second": {second(t, 1, true, cutShort), second(t, 1, true), 1},
+	} {
+		var finder overlapFinder
+		finder.overlaps(chunkOf(chunk.Number(1, 11), c.last))
+		leftOut := 0
+		for place := range uint32(10) {
+			if finder.overlaps(chunkOf(chunk.Number(2, 12+place), c.each)) {
+				leftOut++
+			}
+		}
+		if leftOut > c.most {
+			t.Errorf("of %s, %d chunks in 10 are left out", name, leftOut)
+		}
+	}
+}

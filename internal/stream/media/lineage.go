@@ -43,17 +43,22 @@ func (c Content) Beyond(decoded Lineage) (rest Content, continues bool) {
 func (c Content) BeginsWithin(pictures []Frame) int {
 	isFirst := func(f Frame) bool { return bytes.Equal(f.Data, c.Video[0].Data) }
 	at := slices.IndexFunc(pictures, isFirst)
-	if at < 0 || slices.ContainsFunc(pictures[at+1:], isFirst) || slices.ContainsFunc(c.Video[1:], isFirst) {
+	if at < 0 || slices.ContainsFunc(pictures[at+1:], isFirst) || c.repeatsFirst() {
 		return 0
 	}
 	return at
+}
+
+// repeatsFirst reports whether the chunk's first picture comes again in it.
+func (c Content) repeatsFirst() bool {
+	return slices.ContainsFunc(c.Video[1:], func(f Frame) bool { return bytes.Equal(f.Data, c.Video[0].Data) })
 }
 
 // Overlaps reports whether another origin's chunk has some of the pictures of the one before it.
 func (c Content) Overlaps(before Content) bool {
 	rest, continues := c.Beyond(before.Follows.After(before.Video...))
 	if continues {
-		return len(rest.Video) < len(c.Video)
+		return len(rest.Video) < len(c.Video) && !c.repeatsFirst()
 	}
 	return c.BeginsWithin(before.Video) > 0
 }
