@@ -74,6 +74,9 @@ func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) { p.add(now, batch
 // Whatever depth it claims, it goes in the middle of the pool, and takes no other's place there.
 func (p *Pool) Borrow(now unit.Instant, o wire.Offer, limit int) {
 	if len(p.batches) >= limit {
+		p.batches = slices.DeleteFunc(p.batches, func(b batch) bool { return b.borrowed && b.own() == 0 })
+	}
+	if len(p.batches) >= limit {
 		return
 	}
 	if len(p.batches) > 0 {

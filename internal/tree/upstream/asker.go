@@ -24,6 +24,9 @@ const (
 	maxEntries       = wire.MaxEntries
 )
 
+// maxOpenAtDesk takes the place of maxOpenQuestions at an entry peer, which may ask others for permits hundreds of times a second.
+const maxOpenAtDesk = 256
+
 // asker asks for a place. It asks entry peers one after another, and the origin at a pace of its own, so no entry peer can hold it up for long.
 type asker struct {
 	u       *Upstream
@@ -332,7 +335,11 @@ func (a *asker) send(now unit.Instant, q question) {
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, q.shown, a.failed, nil
 		u.counter.addTo(now, m)
 	}
-	a.open = bounded.Push(a.open, q, maxOpenQuestions)
+	most := maxOpenQuestions
+	if n.Joiners > 0 {
+		most = maxOpenAtDesk
+	}
+	a.open = bounded.Push(a.open[max(0, len(a.open)-most):], q, most)
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, q.to, m)
 }

@@ -104,7 +104,8 @@ func (a *asker) nextServer() netip.AddrPort {
 // and their handshakes alone would fill the origin's downlink.
 func (a *asker) sparesOrigin() bool {
 	n, size := a.u.node, max(1, a.u.down.Subtree.Totals().Size)
-	return len(n.OwnServers()) > 0 && a.unanswered < 3*wire.MaxAssigned && n.Position.Depth() != 1 && n.Crowd()/size > tuning.MostCallers
+	oneOfMany := n.Crowd() == 0 || n.Crowd()/size > tuning.MostCallers // a joiner may not have heard yet
+	return oneOfMany && len(n.OwnServers()) > 0 && a.unanswered < 3*wire.MaxAssigned && n.Position.Depth() != 1
 }
 
 // abandonOthers ends a joiner's other calls once one has been answered. An overloaded server would otherwise
