@@ -21,8 +21,8 @@ const (
 	tickAfter = 100 * time.Millisecond
 	// idleAfter is how long the source must be silent to count as idle.
 	idleAfter = 2500 * time.Millisecond
-	// maxOpen is how long a chunk may take; it could not be played in time after that.
-	maxOpen = 6 * time.Second
+	// maxOpen is how long a chunk may take, as it does when a sender's line drops. It leaves the tree one of the 8 s in which viewers must have it.
+	maxOpen = 7 * time.Second
 )
 
 // Config configures a Slicer. See tree.OriginConfig for the fields that it shares.

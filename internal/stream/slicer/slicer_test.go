@@ -219,3 +219,12 @@ func TestAChunkThatNeverEndsIsGivenUp(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// A lossy line may need a second and a half to carry the stream again.
+func TestAChunkOutlastsADropOfFourSecondsAtItsEnd(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	r.feed(1000, 6500*time.Millisecond)
+	if got := r.seqs(); !slices.Equal(got, []uint64{1}) {
+		t.Errorf("viewers got %v", got)
+	}
+}
