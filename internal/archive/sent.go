@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/sent"
 )
@@ -10,6 +12,7 @@ type SentSeconds interface {
 	FateOf(sent.Second) sent.Fate
 	HadPicture(at unit.Instant) bool
 	ReachesQuorum() bool
+	UnreadFor() time.Duration
 	Closed() bool
 }
 

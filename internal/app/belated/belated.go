@@ -25,7 +25,7 @@ import (
 const (
 	// settledAfter is how long the director may take to note that a telescope has gone on air.
 	settledAfter = 3 * time.Second
-	// toldWithin is how long keepers may take to bring a decision of an origin that does not answer.
+	// toldWithin is how long an origin that does not answer may take to give a decision to keepers.
 	toldWithin = 10 * time.Second
 )
 
@@ -85,13 +85,17 @@ func check(s sent.Second, data []byte) (keyframe bool, err error) {
 
 // judge calls use under the peer's lock, unless the origin has yet to catch up with its archive.
 func (a Archive) judge(use func(judge)) {
-	log, logOpen := a.Keep.DecisionLog()
 	seconds, open := a.Keep.SentSeconds()
-	if !logOpen || !open {
+	if !open {
+		return
+	}
+	readAt := time.Now().Add(-seconds.UnreadFor()) // first, so that the log is no older
+	log, open := a.Keep.DecisionLog()
+	if !open {
 		return
 	}
 	// These may wait for the disk, and the stream must not.
-	j := judge{archive: seconds, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
+	j := judge{archive: seconds, readAt: readAt, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
 	var logged []decision.Decision
 	for _, s := range log.Settings {
 		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind {
@@ -114,6 +118,8 @@ type judge struct {
 	local   unit.Instant
 	archive archive.SentSeconds
 	choices director.Choices
+	// readAt is when the log last had all that the other origin had given to keepers.
+	readAt time.Time
 	// These say how the archive is.
 	closed, recovering, hearsKeepers bool
 }
@@ -150,5 +156,5 @@ func (j judge) isSureOf(at unit.Instant) bool {
 	if age < settledAfter || j.recovering {
 		return false
 	}
-	return j.node.DecisionsKnownUntil() >= at || age >= toldWithin && j.hearsKeepers
+	return j.node.DecisionsKnownUntil() >= at || age-time.Since(j.readAt) >= toldWithin && j.hearsKeepers
 }

@@ -88,7 +88,7 @@ func stateOf(answering []*connection, recording bool) State {
 var notArchiving = health.Warning{
 	Code: "send-not-archived", Severity: health.Degraded,
 	Text:   "The origin answers, but archives nothing, so every second stays on this disk.",
-	Advice: "Look at the origin's console. The archive needs keepers on three different hosts.",
+	Advice: "Look at the origin's console. The archive needs keepers on three different hosts. If the other origin is off, start it.",
 }
 
 func (s *sender) warn(held spool.Status) {

@@ -143,3 +143,11 @@ func (r *Registrar) ReachesQuorum() bool {
 	present, _ := r.View(nil)
 	return areQuorum(placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != r.Machine }))
 }
+
+// UnreadFor returns how long ago the catalogue last had all that either origin had archived. That grows in a split with keepers on both sides.
+func (r *Registrar) UnreadFor() time.Duration {
+	c := r.checkpointer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return r.Now() - c.covered
+}
