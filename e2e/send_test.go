@@ -45,6 +45,7 @@ func TestASenderExplainsAWrongKeyLinkOrCodec(t *testing.T) {
 	for want, cmd := range map[string]*exec.Cmd{
 		"no telescope with this key": umbra(t, "send", origin.Link, "--key", keyIn(other.RTMPURL), "--rtmp", anyPort),
 		"not this link's origin":     umbra(t, "send", mixed.String(), "--key", keyIn(origin.RTMPURL), "--rtmp", anyPort),
+		"nothing has been recorded":  umbra(t, "send", origin.Link, "--key", origin.RTMPURL, "--rtmp", "off", "--data", t.TempDir()),
 		"with --key":                 umbra(t, "send", origin.Link),
 		"without a picture":          umbra(t, "send", origin.Link, "--key", origin.RTMPURL, "--stdin"),
 		"umbra carries H.264":        piped,

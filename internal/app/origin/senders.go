@@ -17,10 +17,12 @@ func (o *origin) sendersProtocol() *rpc.Guest {
 
 func (o *origin) takeSenders() error {
 	o.senders = receiver.New(receiver.Config{
-		Ingest: o.ingest, Archive: o.lateArchive(), Backup: o.cfg.Backup != nil, Rate: o.director.Rate, Log: o.Log,
-		Duty: func() (acting, ended bool) {
-			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { acting = node.Acting() != nil })
-			return acting, o.record.ended()
+		Ingest: o.ingest, Archive: o.lateArchive(), Rate: o.director.Rate, Log: o.Log,
+		Duty: func() (acting, ended bool, date unit.Instant) {
+			o.Peer.DoOrigin(func(node *failover.Broadcaster, local unit.Instant) {
+				acting, date = node.Acting() != nil, node.Date(local)
+			})
+			return acting, o.record.ended(), date
 		},
 	})
 	o.Go(o.senders.Run)

@@ -65,7 +65,6 @@ func (s *sender) newConnection(first *strand, port *socket.Socket, addr netip.Ad
 
 // start begins to send. It opens as many strands as the line has needed before.
 func (c *connection) start(strands int) {
-	c.spool.SetAhead(c.welcome.Backup, c.ahead())
 	c.use(c.strand)
 	for _, task := range []func() error{c.ping, c.readPongs, c.sendLive, c.settle, func() error { return c.widen(strands) }} {
 		c.spawn(task)
@@ -110,7 +109,6 @@ func (c *connection) readPongs() error {
 			return err
 		}
 		c.hear(pong)
-		c.spool.SetAhead(c.welcome.Backup, c.ahead())
 		c.origins.setStreamRate(pong.Rate)
 	}
 }
@@ -162,6 +160,14 @@ func (c *connection) ahead() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.best.ahead
+}
+
+// compareClocks tells the spool the broadcast's time.
+func (c *connection) compareClocks() {
+	c.mu.Lock()
+	best, lead := c.best, c.pong.Lead
+	c.mu.Unlock()
+	c.spool.SetAhead(best.ahead+lead, best.roundTrip/2)
 }
 
 // lag returns how long the live stream has been waiting for the line, beyond what its confirmation takes anyway.

@@ -17,10 +17,15 @@ package sender
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -66,6 +71,17 @@ type Config struct {
 	OnStatus func(Status)
 }
 
+// lacksSource reports whether there is no encoder, and no sender has used the folder. Whatever is owed is then elsewhere.
+func (cfg Config) lacksSource() bool {
+	_, err := os.Stat(filepath.Join(cfg.Data, spool.Folder))
+	return errors.Is(err, fs.ErrNotExist) && cfg.RTMP == "" && cfg.SRT == "" && cfg.Stdin == nil
+}
+
+func (cfg Config) fingerprint() string {
+	sum := sha256.Sum256([]byte(cfg.Link.ID() + cfg.Key))
+	return hex.EncodeToString(sum[:8])
+}
+
 type sender struct {
 	cfg     Config
 	now     func() unit.Instant // the tape's clock
@@ -78,13 +94,16 @@ type sender struct {
 
 // Run is the sender, until its inputs or ctx have ended and nothing more can be delivered. It returns nil only if nothing is owed or lost.
 func Run(ctx context.Context, cfg Config) error {
+	if cfg.lacksSource() {
+		return fmt.Errorf("nothing has been recorded in %s: give --data the folder that the recording used", cfg.Data)
+	}
 	dir, err := datadir.Open(cfg.Data)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
-	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes})
+	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, Boot: s.boot(), Given: cfg.fingerprint(), MemoryBytes: memoryBytes})
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}

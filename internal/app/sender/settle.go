@@ -31,6 +31,11 @@ const (
 // settle asks the origin what has become of the seconds in the spool, for as long as that origin acts. It deletes or sends each as it is told.
 func (c *connection) settle() error {
 	for turn := 0; c.ctx.Err() == nil; {
+		if !c.state().Acting {
+			wait.For(c.ctx, pingEvery)
+			continue
+		}
+		c.compareClocks()
 		owed := c.spool.Status().Seconds
 		if turn >= owed {
 			turn = 0
@@ -55,9 +60,6 @@ func (c *connection) settle() error {
 
 // choose returns the seconds for one question, oldest first.
 func (c *connection) choose(turn, owed int) (chosen []spool.Second) {
-	if !c.state().Acting {
-		return nil
-	}
 	for _, s := range slices.Concat(c.spool.Owed(0, askedAtEnds), c.spool.Owed(turn, askedInTurn), c.spool.Owed(owed-askedAtEnds, askedAtEnds)) {
 		if !slices.Contains(chosen, s) {
 			chosen = append(chosen, s)
@@ -96,9 +98,9 @@ func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 
 // request dates seconds on the origin's clock.
 func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Request {
-	request, ahead := uplink.Request{Chunk: chunk}, c.ahead()
+	request, ahead, lead := uplink.Request{Chunk: chunk}, c.ahead(), c.state().Lead
 	for _, s := range seconds {
-		made := s.Made.Add(c.spool.Ahead(s.Tape, c.welcome.Backup, ahead))
+		made := s.Made.Add(c.spool.Ahead(s.ID, ahead+lead) - lead)
 		request.Seconds = append(request.Seconds, uplink.Second{Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures})
 	}
 	return request

@@ -81,12 +81,13 @@ func (c *connection) timeOf(date unit.Instant) time.Time {
 }
 
 func (c *connection) pong(asked unit.Instant) uplink.Pong {
-	acting, ended := c.cfg.Duty()
-	return uplink.Pong{Asked: asked, At: c.now(), Next: *c.feed.next.Load(), Acting: acting, Chosen: c.pass.Chosen(), Ended: ended, Rate: c.cfg.Rate()}
+	acting, ended, date := c.cfg.Duty()
+	now := c.now()
+	return uplink.Pong{Asked: asked, At: now, Lead: date.Sub(now), Next: *c.feed.next.Load(), Acting: acting, Chosen: c.pass.Chosen(), Ended: ended, Rate: c.cfg.Rate()}
 }
 
 func (c *connection) answerPings(control io.ReadWriter) error {
-	var answer any = uplink.Welcome{Process: c.process, Connection: c.id, Backup: c.cfg.Backup, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
+	var answer any = uplink.Welcome{Process: c.process, Connection: c.id, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
 	for {
 		if err := uplink.Write(control, answer); err != nil {
 			return err

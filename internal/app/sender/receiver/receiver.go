@@ -26,9 +26,8 @@ const helloTime = 5 * time.Second
 type Config struct {
 	Ingest  *ingest.Ingest
 	Archive sent.Archive
-	Backup  bool
-	// Duty says whether this origin acts, and whether the broadcast has been ended.
-	Duty func() (acting, ended bool)
+	// Duty says whether this origin acts, whether the broadcast has been ended, and what the broadcast's time is.
+	Duty func() (acting, ended bool, date unit.Instant)
 	// Rate gives the stream's.
 	Rate func() unit.Rate
 	Log  *slog.Logger

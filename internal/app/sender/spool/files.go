@@ -2,7 +2,7 @@ package spool
 
 // The files. Each start of a sender makes a folder, named by its tape in hexadecimal:
 //
-//	note         whom the tape is for, how its clock compares with the origins', and what its disk did not take
+//	note         whom the tape is for, how its clock compares with the broadcast's, and what its disk did not take
 //	0000000001   one second, under its number
 //
 // Each file is its magic and then records: a length in four bytes, a CRC-32 of that length and the value in four, and the value.
@@ -49,13 +49,19 @@ type header struct {
 
 // note describes a tape.
 type note struct {
-	// Owner is nil until an origin has let the tape's sender in.
+	// Owner is nil until an origin has let in a sender with the tape's link and key.
 	Owner *Owner `cbor:"1,keyasint,omitempty"`
-	// Ahead is how far the first origin's clock, and the backup's, were ahead of the tape's. Each is nil if the two never met.
-	Ahead [2]*time.Duration `cbor:"2,keyasint"`
+	// Ahead is how far the broadcast's time was ahead of the tape's clock, or nil if the two never met.
+	Ahead *time.Duration `cbor:"2,keyasint"`
 	// Missing is the seconds that are owed and not on the disk, and that no exit has reported.
 	Missing Loss `cbor:"3,keyasint"`
 	Boot    Boot `cbor:"4,keyasint"`
+	// Given is its sender's Config.Given.
+	Given string `cbor:"5,keyasint"`
+	// ResetAfter is the last second that may be from before the broadcast's time was set, or zero.
+	ResetAfter uint32 `cbor:"6,keyasint"`
+	// FormerAhead takes the place of Ahead up to that second.
+	FormerAhead time.Duration `cbor:"7,keyasint"`
 }
 
 func checksum(length, value []byte) uint32 {

@@ -101,7 +101,7 @@ func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
 	return c.Second, file.chunk
 }
 
-// Settle deletes a second that is sent.Archived or sent.Unwanted. An origin finds the latter from the date, so a second whose date is a guess is only set aside.
+// Settle deletes a second that is sent.Archived or sent.Unwanted. An origin finds the latter from the date and the telescope, so if either is a guess, the second is only set aside.
 func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -110,9 +110,10 @@ func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
 		return
 	}
 	s.settled++
-	if fate == sent.Archived || s.isDated(c.tape) {
+	doubt := s.doubtAbout(c)
+	if fate == sent.Archived || doubt == "" {
 		s.remove(c)
 		return
 	}
-	c.tape.aside, s.owed, s.bytes = Undated, without(s.owed, c), s.bytes-c.size
+	c.tape.aside, s.owed, s.bytes = doubt, without(s.owed, c), s.bytes-c.size
 }

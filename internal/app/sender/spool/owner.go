@@ -8,10 +8,15 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/sent"
 )
 
-// leastClockChange is by how much two clocks must have drifted before the note is written again.
-const leastClockChange = 20 * time.Millisecond
+const (
+	// leastClockChange is by how much two clocks must have drifted before the note is written again.
+	leastClockChange = 50 * time.Millisecond
+	// mostDrift is how far two clocks part in half a day. A larger change shows that one has been set.
+	mostDrift = 4 * time.Second
+)
 
 // Owner is whom a tape was recorded for.
 type Owner struct {
@@ -39,19 +44,22 @@ type Reason string
 // The reasons.
 const (
 	Foreign Reason = "is for another broadcast or telescope: send it with its own link and key, or delete it"
-	Undated Reason = "is not wanted by its dates, but no origin has checked the clock that gave those: delete it if it was not part of the show"
+	Undated Reason = "is not wanted by its dates, but a clock has been set since, or was never checked: delete it if it was not part of the show"
+	Adopted Reason = "is not wanted from this telescope, but was recorded with another link or key: send it with those, or delete it"
 )
 
-// Claim says who has let this sender in. Tapes without an owner become that one's. Those of another are set aside,
+// Claim says who has let this sender in. Tapes that were recorded with the same link and key become that one's. Those of another owner are set aside,
 // since an origin would take them for this telescope's, and might answer that they are not wanted.
 func (s *Spool) Claim(owner Owner) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range s.tapes {
-		t.note.Owner = cmp.Or(t.note.Owner, &owner)
+		if t.note.Given == s.cfg.Given {
+			t.note.Owner = cmp.Or(t.note.Owner, &owner)
+		}
 	}
 	s.owed = slices.DeleteFunc(s.owed, func(c *second) bool {
-		if c.tape != s.own && *c.tape.note.Owner != owner {
+		if c.tape != s.own && c.tape.note.Owner != nil && *c.tape.note.Owner != owner {
 			c.tape.aside, s.bytes = Foreign, s.bytes-c.size
 		}
 		return c.tape.aside == Foreign
@@ -59,46 +67,56 @@ func (s *Spool) Claim(owner Owner) {
 	s.writer.wake()
 }
 
-func originIndex(backup bool) int {
-	if backup {
-		return 1
-	}
-	return 0
-}
-
-// SetAhead notes how far an origin's clock is ahead of the own tape's. A later start then dates the seconds of this boot rightly,
-// even if the computer has lost its time with its power.
-func (s *Spool) SetAhead(backup bool, ahead time.Duration) {
+// SetAhead notes how far the broadcast's time is ahead of the own tape's clock, give or take a margin. A later start then dates the seconds
+// of this boot rightly, even if the computer has lost its time with its power.
+func (s *Spool) SetAhead(ofOwn, margin time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	boot := s.own.note.Boot
 	for _, t := range s.tapes {
-		noted := &t.note.Ahead[originIndex(backup)]
-		sameClock := t == s.own || boot.ID != "" && t.note.Boot.ID == boot.ID
-		if sameClock && *noted == nil || t == s.own && (**noted-ahead).Abs() > leastClockChange {
-			*noted = new(ahead + boot.At.Sub(t.note.Boot.At))
-			s.writer.wake()
+		n := &t.note
+		if t != s.own && (boot.ID == "" || n.Boot.ID != boot.ID || !s.isOurs(t)) {
+			continue
+		}
+		ahead := ofOwn + boot.At.Sub(n.Boot.At)
+		change := (*cmp.Or(n.Ahead, &ahead) - ahead).Abs()
+		if change > mostDrift+margin {
+			n.ResetAfter, n.FormerAhead = t.last, *n.Ahead
+		}
+		if n.Ahead == nil || t == s.own && change > leastClockChange {
+			n.Ahead = &ahead
 		}
 	}
+	s.writer.wake()
 }
 
-// isDated reports whether a tape's clock has been compared with an origin's. The caller holds mu.
-func (s *Spool) isDated(t *tape) bool { return t == s.own || t.note.Ahead != [2]*time.Duration{} }
+// isOurs reports whether a tape is known to be for this sender's broadcast and telescope. The caller holds mu.
+func (s *Spool) isOurs(t *tape) bool {
+	return t.aside != Foreign && (t.note.Owner != nil || t.note.Given == s.cfg.Given)
+}
 
-// Ahead returns how far an origin's clock is ahead of a tape's, given how far it is ahead of the own tape's.
-// For a tape that has met neither origin, it has to trust that this computer's clock has not been set since.
-func (s *Spool) Ahead(id uint64, backup bool, ofOwn time.Duration) time.Duration {
+// doubtAbout returns why an origin may have misjudged a second, or nothing. The caller holds mu.
+func (s *Spool) doubtAbout(c *second) Reason {
+	switch t := c.tape; {
+	case !s.isOurs(t):
+		return Adopted
+	case t != s.own && t.note.Ahead == nil || c.Number <= t.note.ResetAfter:
+		return Undated
+	}
+	return ""
+}
+
+// Ahead returns how far the broadcast's time was ahead of a second's clock, given how far it is ahead of the own tape's.
+// For a tape that has met no origin, it has to trust that this computer's clock has not been set since.
+func (s *Spool) Ahead(id sent.ID, ofOwn time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.tapes[slices.IndexFunc(s.tapes, func(t *tape) bool { return t.id == id })]
-	same, other, otherOfOwn := t.note.Ahead[originIndex(backup)], t.note.Ahead[originIndex(!backup)], s.own.note.Ahead[originIndex(!backup)]
+	t := s.tapes[slices.IndexFunc(s.tapes, func(t *tape) bool { return t.id == id.Tape })]
 	switch {
-	case t == s.own || same == nil && other == nil:
+	case id.Number <= t.note.ResetAfter:
+		return t.note.FormerAhead
+	case t == s.own || t.note.Ahead == nil:
 		return ofOwn
-	case same != nil:
-		return *same
-	case otherOfOwn != nil:
-		return *other + ofOwn - *otherOfOwn
 	}
-	return *other
+	return *t.note.Ahead
 }

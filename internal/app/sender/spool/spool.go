@@ -28,6 +28,8 @@ type Config struct {
 	// Now is the tape's clock. It starts from the wall clock, and is never set.
 	Now  func() unit.Instant
 	Boot Boot
+	// Given is a fingerprint of the sender's link and key.
+	Given string
 	// MemoryBytes bounds the seconds that wait in memory for the disk.
 	MemoryBytes int64
 }
@@ -78,7 +80,7 @@ type second struct {
 
 // Open takes up what earlier starts have left, and begins a new tape. It reads no second, so a long backlog does not delay the start.
 func Open(cfg Config) (*Spool, error) {
-	s := &Spool{cfg: cfg, own: &tape{id: 1 + rand.Uint64N(math.MaxUint64), note: note{Boot: cfg.Boot}}, grown: make(chan struct{})}
+	s := &Spool{cfg: cfg, own: &tape{id: 1 + rand.Uint64N(math.MaxUint64), note: note{Boot: cfg.Boot, Given: cfg.Given}}, grown: make(chan struct{})}
 	folders, err := cfg.FS.ReadDir(Folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

@@ -24,9 +24,11 @@ const fragments, pictureBytes = 3, 1000
 // open returns a spool whose memory holds three seconds.
 func open(t *testing.T, fsys disk.FS) *Spool { return openIn(t, fsys, Boot{}) }
 
-func openIn(t *testing.T, fsys disk.FS, boot Boot) *Spool {
+func openIn(t *testing.T, fsys disk.FS, boot Boot) *Spool { return openWith(t, fsys, boot, "") }
+
+func openWith(t *testing.T, fsys disk.FS, boot Boot, given string) *Spool {
 	t.Helper()
-	s, err := Open(Config{FS: fsys, Boot: boot, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
+	s, err := Open(Config{FS: fsys, Boot: boot, Given: given, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,9 +81,9 @@ func expect(t *testing.T, s *Spool, want string) {
 	}
 }
 
-func settleAll(s *Spool) {
+func settleAll(s *Spool, fate sent.Fate) {
 	for _, second := range s.Owed(0, 100) {
-		s.Settle(second.ID, sent.Archived)
+		s.Settle(second.ID, fate)
 	}
 }
 
@@ -98,7 +100,7 @@ func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
 		fsys = fsys.Mount()
 		s = open(t, fsys)
 		expect(t, s, "[1:3 3:3 4:2] lost 0")
-		settleAll(s)
+		settleAll(s, sent.Archived)
 		status := s.Close()
 		if left, _ := fsys.ReadDir(Folder); status.Seconds != 0 || status.Bytes != 0 || len(left) > 0 {
 			t.Errorf("in the end it has %+v, and the folders %q", status, left)
@@ -215,7 +217,7 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		s := open(t, fsys)
 		old := s.Tape()
 		s.Claim(Owner{"eclipse", "east"})
-		s.SetAhead(false, time.Hour)
+		s.SetAhead(time.Hour, 0)
 		record(s, 1)
 
 		fsys = fsys.PowerLoss(nil)
@@ -229,9 +231,9 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		s = open(t, fsys)
 		s.Claim(Owner{"eclipse", "east"})
 		expect(t, s, "[1:3] lost 0")
-		s.SetAhead(false, time.Minute)
-		if first, backup := s.Ahead(old, false, time.Minute), s.Ahead(old, true, 3*time.Minute); first != time.Hour || backup != time.Hour+2*time.Minute {
-			t.Errorf("the origins are %v and %v ahead of the old tape", first, backup)
+		s.SetAhead(time.Minute, 0)
+		if got := s.Ahead(sent.ID{Tape: old, Number: 1}, time.Minute); got != time.Hour {
+			t.Errorf("the broadcast is %v ahead of the old tape", got)
 		}
 	})
 }
@@ -248,16 +250,68 @@ func TestOnlyASecondWithASureDateIsDeletedAsUnwanted(t *testing.T) {
 		earlierBoot, sameBoot := recordOffline("a"), recordOffline("b")
 
 		s := openIn(t, fsys, Boot{"b", unit.Instant(time.Hour)}) // the time has been set
-		s.SetAhead(false, time.Second)
-		if got := s.Ahead(sameBoot.Tape, false, time.Second); got != time.Hour+time.Second {
+		s.SetAhead(time.Second, 0)
+		if got := s.Ahead(sameBoot, time.Second); got != time.Hour+time.Second {
 			t.Errorf("the origin is %v ahead of this boot's other tape", got)
 		}
-		for _, second := range s.Owed(0, 2) {
-			s.Settle(second.ID, sent.Unwanted)
-		}
+		settleAll(s, sent.Unwanted)
 		if got := s.Close(); got.Seconds != 0 || !slices.Equal(got.Aside, []Aside{{tapeFolder(earlierBoot.Tape), Undated}}) {
 			t.Errorf("in the end it has %+v", got)
 		}
 		expect(t, open(t, fsys), "[1:3] lost 0")
 	})
+}
+
+func TestAnotherTelescopesKeyDeletesNothingOfATapeThatHasMetNoOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, boot := fakedisk.New(), Boot{ID: "a"}
+		s := openWith(t, fsys, boot, "east's key")
+		old := s.Tape()
+		record(s, 2)
+		s.Close()
+
+		s = openWith(t, fsys, boot, "west's key")
+		s.Claim(Owner{"rehearsal", "west"})
+		s.SetAhead(time.Hour, 0)
+		settleAll(s, sent.Unwanted)
+		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Adopted}}) {
+			t.Errorf("it sets aside %q", got)
+		}
+
+		s = openWith(t, fsys, boot, "east's key")
+		s.Claim(Owner{"eclipse", "east"})
+		s.SetAhead(time.Second, 0)
+		expect(t, s, "[1:3 2:3] lost 0")
+		settleAll(s, sent.Unwanted)
+		if got := s.Close(); got.Seconds != 0 || got.Aside != nil {
+			t.Errorf("with its own key it ends with %+v", got)
+		}
+	})
+}
+
+func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *testing.T) {
+	for change, want := range map[time.Duration]string{time.Hour: "[1:3 2:3] lost 0", -time.Minute: "[1:3 2:3] lost 0", time.Second: "[] lost 0"} {
+		for _, restarts := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				fsys, boot := fakedisk.New(), Boot{ID: "a"}
+				s := openIn(t, fsys, boot)
+				s.SetAhead(0, 0)
+				record(s, 2)
+				if restarts {
+					s.Close()
+					s = openIn(t, fsys, boot)
+				}
+				s.SetAhead(change, 0)
+				record(s, 1)
+				s.SetAhead(change, 0)
+				owed := s.Owed(0, 3)
+				if before, after := s.Ahead(owed[1].ID, change), s.Ahead(owed[2].ID, change); before.Abs() > mostDrift || after != change {
+					t.Errorf("the seconds around a change of %v are moved by %v and %v", change, before, after)
+				}
+				settleAll(s, sent.Unwanted)
+				s.Close()
+				expect(t, open(t, fsys), want)
+			})
+		}
+	}
 }

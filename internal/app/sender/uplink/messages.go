@@ -41,7 +41,6 @@ type Welcome struct {
 	Process uint64
 	// Connection is never zero.
 	Connection uint64
-	Backup     bool
 	Telescope  string
 	Pong       Pong
 }
@@ -73,6 +72,8 @@ type Pong struct {
 	Asked unit.Instant
 	// At is the origin's clock, which all dates on this connection use. It starts from the wall clock, and is never set.
 	At unit.Instant
+	// Lead is how far the broadcast's time is ahead of At. Setting the computer's clock changes that time only at a restart.
+	Lead time.Duration
 	// Next is the first step of the tape that the origin has not had, or zero if it has had none.
 	Next Position
 	// Acting says that it does not stand by, Chosen that this telescope is the one for viewers, and Ended that the broadcast is off air.
