@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"umbra/internal/net/identity"
+	"umbra/internal/tuning"
 )
 
 // A table that has had over manyConns connections is no longer searched in full.
@@ -18,10 +19,13 @@ type index struct {
 	byPeer   map[identity.ID][]*Conn
 }
 
+func (x *index) used() bool { return tuning.MayBeServer && x != nil }
+
 // enter indexes a new connection, and all the others if it has made the table large.
 func (t *Table) enter(c *Conn) {
 	switch {
-	case t.index != nil:
+	case !tuning.MayBeServer:
+	case t.index.used():
 		t.index.add(c)
 	case len(t.conns) > manyConns:
 		t.index = &index{byHost: map[netip.Addr][]*Conn{}, byPeer: map[identity.ID][]*Conn{}}
@@ -42,7 +46,7 @@ func (x *index) add(c *Conn) {
 
 func (x *index) remove(c *Conn) {
 	switch {
-	case x == nil:
+	case !x.used():
 	case c.outgoing:
 		x.outgoing = without(x.outgoing, c)
 	default:
@@ -74,7 +78,7 @@ func first(conns []*Conn, match func(*Conn) bool) *Conn {
 // findAt returns a connection with a host that matches, or nil.
 func (t *Table) findAt(host netip.Addr, match func(*Conn) bool) *Conn {
 	matchAt := func(c *Conn) bool { return c.Peer.Addr.Addr() == host && match(c) }
-	if t.index == nil {
+	if !t.index.used() {
 		return first(t.conns, matchAt)
 	}
 	return cmp.Or(first(t.index.byHost[host], matchAt), first(t.index.outgoing, matchAt))
@@ -83,7 +87,7 @@ func (t *Table) findAt(host netip.Addr, match func(*Conn) bool) *Conn {
 // FindFrom returns a connection that a peer has dialled and that matches, or nil.
 func (t *Table) FindFrom(peer identity.ID, match func(*Conn) bool) *Conn {
 	conns := t.conns
-	if t.index != nil {
+	if t.index.used() {
 		conns = t.index.byPeer[peer]
 	}
 	return first(conns, func(c *Conn) bool { return c.Peer.ID == peer && !c.outgoing && match(c) })
@@ -96,7 +100,7 @@ func (t *Table) eitherHas(host netip.Addr, match func(*Conn) bool) bool {
 
 // Some yields all the connections of a small table. Of a large one, it yields those that this end has dialled, and a random few of the others.
 func (t *Table) Some(yield func(*Conn) bool) {
-	if t.index == nil {
+	if !t.index.used() {
 		t.All()(yield)
 		return
 	}

@@ -18,7 +18,7 @@ const (
 	looksPerSecond = 2_000_000
 )
 
-func (cs *Children) many() bool { return len(cs.list) > tuning.ManyChildren }
+func (cs *Children) many() bool { return tuning.MayBeServer && len(cs.list) > tuning.ManyChildren }
 
 // some returns all the children. Of a server's, it returns the largest subtrees and a random run of the rest.
 func (cs *Children) some() group {

@@ -193,7 +193,7 @@ type shortlist []*Lease
 
 // pick is Ledger.pick. Each lease that it returns must have stopped matching before another is returned.
 func (s *shortlist) pick(b *Ledger, sign int, match func(*Lease) bool) *Lease {
-	if len(b.leases) <= tuning.ManyChildren {
+	if !tuning.MayBeServer || len(b.leases) <= tuning.ManyChildren {
 		return b.pick(sign, match)
 	}
 	for len(*s) > 0 && !match((*s)[0]) {
