@@ -49,7 +49,7 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
-	Refuge: 0.08, SmallSpare: 0.08, StrictSpare: 0.25, SmallAhead: 5 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
+	Refuge: 0.08, SmallSpare: 0.10, StrictSpare: 0.25, SmallAhead: 5 * time.Second, StrictAhead: 15 * time.Second, LeastRemainder: 2,
 
 	SlotCost:        1.45,
 	SafeCost:        1.13,
