@@ -47,6 +47,7 @@ describes the product as it is today.
 - [Where the bytes beside the stream go](bytes-beside-the-stream.md)
 - [How much a peer may send](upload-budget.md)
 - [One relay and hundreds of children](many-children.md)
+- [Filling 10 Gbps from one process](filling-a-server.md)
 - [A peer's event loop](peer-loop.md)
 - [Protocol 2](protocol-2.md)
 - [Port mapping](port-mapping.md)
