@@ -58,6 +58,7 @@ func (a Archive) AddLate(s sent.Second, data []byte) error {
 		if j.fate(s) == sent.Wanted {
 			start := j.start(s)
 			start.Keyframe = keyframe
+			start.Made = min(start.Made, j.node.Date(j.local)) // a clock may have been set back, and no chunk is from the future
 			signed = j.node.SignLate(j.local, start, s.Span, data)
 		}
 	})

@@ -75,9 +75,9 @@ func (c *connection) now() unit.Instant {
 	return unit.Instant(c.began.UnixNano()).Add(time.Since(c.began))
 }
 
-// timeOf converts a date on that clock. No picture is from the future.
+// timeOf converts a date on that clock.
 func (c *connection) timeOf(date unit.Instant) time.Time {
-	return time.Now().Add(min(0, date.Sub(c.now())))
+	return time.Now().Add(date.Sub(c.now()))
 }
 
 func (c *connection) pong(asked unit.Instant) uplink.Pong {
@@ -120,7 +120,7 @@ func (c *connection) takeSteps() error {
 			return errMalformed
 		}
 		if step.Start != nil {
-			step.Start.Made, step.Start.Sent = c.timeOf(step.Made), sent.ID{Tape: c.feed.key.tape, Number: step.At.Second}
+			step.Start.Made, step.Start.Sent = c.timeOf(min(step.Made, c.now())), sent.ID{Tape: c.feed.key.tape, Number: step.At.Second}
 		}
 		if !c.feed.add(c.conn.Context(), queuedStep{step, c.pass}) {
 			return context.Cause(c.conn.Context())

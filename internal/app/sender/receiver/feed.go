@@ -79,7 +79,7 @@ func (r *Receiver) mayGoOnAir(s sent.Second) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f := r.feeds[feedKey{s.Telescope, s.Tape}]
-	return f != nil && s.Number > f.passed.Load() && time.Since(s.Made) < giveUpAfter
+	return f != nil && s.Number > f.passed.Load() && time.Since(s.Made).Abs() < giveUpAfter
 }
 
 // add queues a step, if it is the next one or begins a later second. It reports false if ctx has ended first.

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/app/sender"
+)
+
+func TestADropsSecondsKeepTheirPlaceBesideAnEndThoughTheOriginsClockIsSet(t *testing.T) {
+	labPath := buildLab(t)
+	t.Parallel()
+	for _, skewS := range []int{3600, -3600} {
+		t.Run(fmt.Sprint(skewS), func(t *testing.T) {
+			t.Parallel()
+			const onAir, offAir, margin = 2, 2, 4 * time.Second
+			origin := startOrigin(t)
+			for range 3 {
+				startKeeper(t, origin.Link)
+			}
+			line := newDroppingLine(t, origin)
+			site := startNode(t, umbra(t, "send", line.link, "--key", origin.RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+			owed := func() int { return senderStatus(site.process).Seconds }
+			record := func(firstFrame, seconds int) {
+				start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), firstFrame, seconds)+" -c copy -f flv "+site.RTMPURL)).wait()
+			}
+			awaitSender(site.process, sender.NoEncoder)
+			line.down.Store(true)
+			record(0, onAir)
+			eventually(t, "the sender to have the clip", func() bool { return owed() >= onAir })
+			time.Sleep(margin)
+			origin.control("end", "", 204)
+			wanted := owed()
+			time.Sleep(margin)
+			record(1000, offAir)
+			time.Sleep(2 * margin) // so that it is too late for viewers
+			unwanted := owed() - wanted
+
+			origin.stop()
+			origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%d}`, skewS))
+			origin.startAgain()
+			line.down.Store(false)
+			eventually(t, "the clip to be archived", func() bool { return owed() <= unwanted })
+			if code := site.stop(); code != 1 {
+				t.Errorf("the sender exited with %d, though the dates of the rest are in doubt", code)
+			}
+			if got := stretchesOf(exportedNumbers(t, origin.Link)); !slices.Equal(got, []stretch{{0, onAir*clipFPS - 1}}) {
+				t.Errorf("the export has the frames %v", got)
+			}
+		})
+	}
+}
