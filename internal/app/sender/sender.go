@@ -43,8 +43,8 @@ import (
 const (
 	// memoryBytes is how much may wait in memory for a disk that is full: two minutes at 2 Mbps.
 	memoryBytes = 32 << 20
-	// stopPatience is how long a sender that was told to stop goes on without getting a second settled.
-	stopPatience = 10 * time.Second
+	// stopPatience is how long a sender that was told to stop goes on without getting a second settled. That can take over 10 s while one origin is off.
+	stopPatience = 15 * time.Second
 	// startTime is how long after its start a sender that is refused gives up. Later it may be recording what cannot be taken again.
 	startTime = 15 * time.Second
 	// pipeGrace is how long a pipe is still read after a signal. Ctrl-C reaches its encoder too, which then writes its last frames.
