@@ -32,4 +32,4 @@ That archives two streams for as long as the operator leaves a stand-in on air. 
 
 ## What stays unknown
 
-Choices are dated by the broadcast's clock, and name none. If that clock is set between a drop and its delivery, seconds near a cut are judged by the wrong choice.
+Choices are dated by the broadcast's clock, and name none. If that clock is set between a drop and its delivery, seconds near a cut may be judged by the wrong choice. [The sender then keeps them](sending-from-the-field.md), unless its computer has restarted too.

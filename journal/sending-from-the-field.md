@@ -54,8 +54,15 @@ The wait stays because priorities do not reach across the connections to two ori
 | The same, at d14368fb | 24 | 2 |
 
 That commit saves a round trip with QUIC's address token, and replaces a connection of several strands even if its first strand answers again.
-The two changes were not measured apart, and so few drops do not prove the gain. The remaining loss is probably the open chunk: an origin hides one that takes over 6 s,
-and a drop of 4 s at the end of a second leaves only 1 s to reconnect.
+The two changes were not measured apart, and so few drops do not prove the gain.
+
+The remaining loss was the open chunk. An origin hid one that took over 6 s, and a drop of 4 s at the end of a second leaves only 1 s to reconnect.
+On the same line we began every drop 0.93 s into a second, once the viewer had caught up, and logged how long each chunk stayed open.
+
+| A chunk may stay open for | Drops | Chunks open for over 6 s | Drops that cost the viewer a chunk |
+| --- | --- | --- | --- |
+| 6 s | 10 | 2 | Those 2 |
+| 7 s (df6f5355) | 24 | 3, for up to 6.6 s | 0 |
 
 ## Faults that rereading found
 
@@ -64,3 +71,18 @@ and a drop of 4 s at the end of a second leaves only 1 s to reconnect.
   A second from a boot that never reached an origin is not deleted as unwanted.
 - A folder that was reused with another telescope's key would have had its seconds judged, and deleted, as that telescope's. A tape now stores its owner.
 - An origin's archive admits eight new connections a second, so returning keepers could have kept the sender out after a restart. Senders now get in beyond that limit.
+
+## Three ways to a wrong "not wanted"
+
+A second reader found these on real programs. In each, the sender deleted pictures that were wanted, and exited with 0.
+
+| Case | Lost | Cause | Now |
+| --- | --- | --- | --- |
+| The backup reopened the show among three keepers. Later only the first origin and three others were up. | 10 s | Any three keepers counted as news of the other origin. | The origin uses the test by which it calls a list complete. All of it was archived once the others were back. |
+| The origin restarted after an end, with its clock an hour later. | 8 s | The sender dated old seconds by the new clock, which put them after the end. | A tape stores the broadcast's time, and keeps the former comparison when that jumps. |
+| A tape had met no origin, and the next start had another telescope's key. | 6 s | The tape got its owner only from an origin. | It stores a fingerprint of its link and key from the start. |
+
+Our first fix for the clock only refused to delete. That lost nothing, but left no way to deliver the seconds.
+With the clock set back, seconds from off air were archived, because the origin moved dates from the future to the present before it judged them. It now does that only when it signs.
+
+We did not make deletion wait for both origins in every case. A sender could then never finish once one of them had died.
