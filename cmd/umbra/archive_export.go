@@ -42,14 +42,13 @@ func newArchiveExport() *cobra.Command {
 			}
 			flags.telescope = catalogue.Stream // all of it, since the chunks beside the span show what is missing at its ends
 			return flags.run(cmd, args, func(p *picked) error {
-				var numbers numbering
-				clocks := chain.ClocksOf(p.items)
+				numbers := numbering{clocks: chain.ClocksOf(p.items)}
 				oneTelescope := cmd.Flags().Changed("telescope")
 				if oneTelescope {
 					p.keepSentBy(telescope)
 				}
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
-				show, notes := chain.Part(p.items, clocks, order)
+				show, notes := chain.Part(p.items, numbers.clocks, order)
 				p.items, numbers.spare = show, spareAmong(p.items, show)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")

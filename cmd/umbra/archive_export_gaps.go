@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/stream/chain"
@@ -12,7 +13,8 @@ import (
 type numbering struct {
 	first, last uint64
 	// spare has the senders' chunks that the show does not need. It has a longer one of that second, or another telescope's.
-	spare map[uint64]bool
+	spare  map[uint64]bool
+	clocks chain.Clocks
 }
 
 // A gap is numbers that were not written, with both ends included.
@@ -29,14 +31,14 @@ func spareAmong(listed, show []catalogue.Item) map[uint64]bool {
 	return spare
 }
 
-// gaps leaves out those at which a sender's own numbers show that no second is missing. The chunks are in the file's order.
+// gaps leaves out those at which senders' own numbers or dates show that no second is missing. The chunks are in the file's order.
 func (n numbering) gaps(written []chain.Place) (gaps []gap) {
 	// A sender's chunk also counts as joined to the file's ends.
 	type joins struct{ before, after bool }
 	joined := map[uint64]joins{}
 	for i, at := range written {
 		isSent := !at.Sent().IsZero()
-		joined[at.Seq] = joins{isSent && (i == 0 || isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || isNextSecond(at, written[i+1]))}
+		joined[at.Seq] = joins{isSent && (i == 0 || n.isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || n.isNextSecond(at, written[i+1]))}
 	}
 	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
 	joined[n.first-1], joined[n.last+1] = joins{after: n.spare[n.first]}, joins{before: n.spare[n.last]}
@@ -54,7 +56,18 @@ func (n numbering) gaps(written []chain.Place) (gaps []gap) {
 	return gaps
 }
 
-func isNextSecond(last, next chain.Place) bool { return next.Sent().Follows(last.Sent()) }
+// longestStep is the most by which one telescope's chunk can begin after another's with no room for a second between them.
+const longestStep = 1500 * time.Millisecond
+
+// isNextSecond goes by the dates where one sender's seconds follow another's.
+func (n numbering) isNextSecond(last, next chain.Place) bool {
+	from, to := last.Sent(), next.Sent()
+	if from.IsZero() || to.IsZero() || from.Tape == to.Tape {
+		return to.Follows(from)
+	}
+	ahead, compared := n.clocks.Ahead(next, last.Clock())
+	return compared && next.Time.Sub(last.Time)-ahead <= longestStep
+}
 
 // reportGaps prints them, and returns their count.
 func (p *picked) reportGaps(gaps []gap) int {

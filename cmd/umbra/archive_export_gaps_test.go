@@ -3,7 +3,9 @@ package main
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
@@ -24,8 +26,21 @@ func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
 			record := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: 9, Number: seconds[seq]}, 0)}
 			written = append(written, chain.Place{Moment: chunk.Moment{Seq: seq}, Link: record.Link()})
 		}
-		if got := (numbering{1, 102, map[uint64]bool{2: true}}).gaps(written); !slices.Equal(got, c.want) {
+		if got := (numbering{1, 102, map[uint64]bool{2: true}, chain.Clocks{}}).gaps(written); !slices.Equal(got, c.want) {
 			t.Errorf("with the chunks %v, the gaps are %v", c.written, got)
+		}
+	}
+}
+
+func TestExportReportsAGapBetweenTwoTelescopesOnlyIfTimeIsMissing(t *testing.T) {
+	place := func(seq, tape uint64, at time.Duration) chain.Place {
+		record := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: tape, Number: 7}, uint32(tape))}
+		return chain.Place{Moment: chunk.Moment{Seq: seq, Time: unit.Instant(at)}, Link: record.Link()}
+	}
+	for step, want := range map[time.Duration][]gap{1300 * time.Millisecond: nil, 2 * time.Second: {{2, 99}}} {
+		n := numbering{first: 1, last: 100, clocks: chain.Clocks{}}
+		if got := n.gaps([]chain.Place{place(1, 8, 0), place(100, 9, step)}); !slices.Equal(got, want) {
+			t.Errorf("with chunks %v apart, the gaps are %v", step, got)
 		}
 	}
 }
