@@ -42,6 +42,9 @@ type Unknown = registrar.Unknown
 // NewestEarlier is that of registrar.Feed.
 func (o *Origin) NewestEarlier() uint64 { return o.feed.NewestEarlier() }
 
+// NewestListed is that of registrar.Feed.
+func (o *Origin) NewestListed() [2]uint64 { return o.feed.NewestListed() }
+
 // CountUnknown is that of registrar.Feed.
 func (o *Origin) CountUnknown(times Unknown) Unknown { return o.feed.CountUnknown(times) }
 

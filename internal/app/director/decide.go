@@ -121,7 +121,11 @@ func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 	d.deciding.Lock()
 	err := d.admit(call, d.Decisions(), decision.Decision{Key: decision.End, Value: decision.EndValue(ended)})
 	if err == nil {
-		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { node.SetEnded(now, ended) })
+		listed := d.parts.Archive.NewestListed()
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
+			node.NoteListed(listed[:]...)
+			node.SetEnded(now, ended)
+		})
 		d.versions.note(call, d.Decisions().Get(decision.End))
 	}
 	d.deciding.Unlock()

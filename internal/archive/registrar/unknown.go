@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
 )
 
 // Unknown counts the times, in all runs, for which this origin and the other cannot say what they have lost.
@@ -15,6 +17,8 @@ type unknown struct {
 	mu     sync.Mutex
 	times  Unknown
 	newest uint64 // of the chunks of earlier runs that have been shown
+	// listed has each origin's highest number in the catalogue, of the runs that were on air.
+	listed [2]uint64
 }
 
 // CountUnknown raises the counts to at least these, and returns them.
@@ -40,6 +44,23 @@ func (f *Feed) NewestEarlier() uint64 {
 	return f.unknown.newest
 }
 
+// NewestListed returns a number for each origin that its live runs have already used, or zero.
+func (f *Feed) NewestListed() [2]uint64 {
+	f.unknown.mu.Lock()
+	defer f.unknown.mu.Unlock()
+	return f.unknown.listed
+}
+
+func (f *Feed) noteListed(at chain.Place) {
+	if chain.RecordOf(at.Link).Late {
+		return // the live run goes on beside it, with lower numbers
+	}
+	f.unknown.mu.Lock()
+	defer f.unknown.mu.Unlock()
+	newest := &f.unknown.listed[chunk.EpochOf(at.Seq)%2]
+	*newest = max(*newest, at.Seq)
+}
+
 func (f *Feed) showEarlier(seq uint64) {
 	f.unknown.mu.Lock()
 	defer f.unknown.mu.Unlock()
@@ -48,18 +69,17 @@ func (f *Feed) showEarlier(seq uint64) {
 
 // findEarlierRuns looks at what viewers have shown, and at the entries that have come since the last call.
 func (s *stream) findEarlierRuns(from catalogue.Heads) (reached catalogue.Heads) {
-	if s.checkpointer.isPaired() {
-		return from
-	}
-	if h := s.feed.played.Load(); h != nil {
+	alone := !s.checkpointer.isPaired()
+	if h := s.feed.played.Load(); alone && h != nil {
 		s.feed.showEarlier(h.Seq)
 	}
 	reached = s.Catalogue.Heads()
 	chunks, _ := catalogue.Filter{Telescope: catalogue.Stream}.Matcher()
 	err := s.Catalogue.Search(from, chunks, func(_ catalogue.Signed, items []catalogue.Item) bool {
 		for _, it := range items {
+			s.feed.noteListed(it.Place())
 			run, seq, ok := catalogue.ParseChunkName(it.Name)
-			if ok && run != s.feed.run.Load() && !it.Place().SentLate() { // the disk has no record of a late run
+			if alone && ok && run != s.feed.run.Load() && !it.Place().SentLate() { // the disk has no record of a late run
 				s.feed.showEarlier(seq)
 			}
 		}

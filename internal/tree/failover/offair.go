@@ -25,6 +25,7 @@ type lateWord struct {
 	unplaced  []unplacedEnd
 	untoldEnd unit.Instant // the last end of which the other origin could not be told
 	beforeEnd uint64       // othersProgress at the last end that was made here
+	unlisted  uint64       // the number after the other origin's last in the catalogue
 	startedAt unit.Instant // in the machine's time
 }
 
@@ -194,6 +195,15 @@ func (b *Broadcaster) othersNumber() uint64 {
 	return chunk.Number(2, 0)
 }
 
+// NoteListed takes numbers that the archive has from runs on air. Those chunks come before any end that is made from now on.
+func (b *Broadcaster) NoteListed(seqs ...uint64) {
+	for _, seq := range seqs {
+		if seq != 0 && chunk.SameOrigin(seq, b.othersNumber()) {
+			b.late.unlisted = max(b.late.unlisted, seq+1)
+		}
+	}
+}
+
 // othersProgress returns a number below which the other origin will sign no more chunks.
 func (b *Broadcaster) othersProgress() (seq uint64) {
 	last := &b.partner.last
@@ -205,7 +215,7 @@ func (b *Broadcaster) othersProgress() (seq uint64) {
 			seq = max(seq, known)
 		}
 	}
-	return seq
+	return max(seq, b.late.unlisted)
 }
 
 // tellArchive gives OnOffAir some stretches, and all that origins have missed of those that are new or have just been placed.

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"umbra/internal/stream/chunk"
+)
+
+// awaitRunAbove waits until the archive lists the given number of chunks with a higher epoch, and returns the last one's.
+func (n *node) awaitRunAbove(epoch uint32, chunks int) uint32 {
+	n.t.Helper()
+	type item struct{ Seq uint64 }
+	var listing struct{ Items []item }
+	eventually(n.t, "a new run to be archived", func() bool {
+		n.awaitList("/archive/items?stream=1&limit=1000", &listing)
+		listing.Items = slices.DeleteFunc(listing.Items, func(it item) bool { return chunk.EpochOf(it.Seq) <= epoch })
+		return len(listing.Items) >= chunks
+	})
+	return chunk.EpochOf(listing.Items[len(listing.Items)-1].Seq)
+}
+
+// The backup had the show in a rehearsal, and has been off since. After two restarts, only the catalogue shows that its chunks came before the end.
+func TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	startKeepers(t, first, 3)
+	backup.waitActing(false)
+	first.kill()
+	backup.waitActing(true)
+	publishClock(t, backup.RTMPURL)
+	epoch := backup.awaitRunAbove(0, 1)
+	backup.kill()
+	for range 2 {
+		first = first.restart()
+		publishClock(t, first.RTMPURL)
+		epoch = first.awaitRunAbove(epoch, 3)
+	}
+	first.control("end", "", 204)
+	eventually(t, "the end to be in the log", func() bool { return first.hasDecided("missed-end") })
+	out, err := umbra(t, "archive", "export", first.Link, "--out", filepath.Join(t.TempDir(), "show.mp4")).CombinedOutput()
+	if err != nil {
+		t.Errorf("export: %v\n%s", err, out)
+	}
+}
