@@ -62,6 +62,7 @@ describes the product as it is today.
 - [When a viewer changes picture](changing-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Admission in a standing shortage](waitlist.md)
+- [The handshakes of a million viewers](roster.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
 - [Credit: leaves lend their time](credit.md)

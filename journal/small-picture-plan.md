@@ -28,5 +28,14 @@ The share of 0.85 was fitted to those two, so they are no independent check. It 
 
 The crowd needs time to settle. Measured from 50 s on, the tabs on fibre had only 168 on the full picture.
 
-The last mix is an open bug. Nobody is moved down, so those who come first hold the servers' upload, and the phones who follow bring none. With slow churn only 179 of 800 had a picture.
-Replacing the crowd three times over should have turned every full slot into small ones, and turned only half. That was not traced.
+## Those who come first
+
+The plan was wrong for the last mix. Nobody is moved down, so those who come first hold the servers' upload, and the phones who follow bring none.
+
+The first try was to mend the tree, by letting its forecast expect more than three times the present viewers. It gained nothing: 164 of 1,000 phones kept the full picture, against 168.
+The servers fill in about 12 s, and the origin needs half of that to see it. No forecast can help a crowd that comes slowly.
+
+So the plan now gives 85% of the servers' full slots and 60% of the origin's to the first comers, and lights the crowd from the rest. Those shares were fitted to three crowds of phones.
+For the test's 1,000 phones it plans 50, 102 and 848, where 46, 141 and 813 play. Each full place costs six small ones, so the small count is not within a tenth.
+
+With better admission, the share of usable slots rose from 0.85 to 0.88. For `crowd-small` after its failure, the plan gives 32.5% the full picture. Seeds 1 to 3 play 36.4%, 33.1% and 35.5%.

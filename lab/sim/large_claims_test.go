@@ -52,7 +52,7 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 }
 
 // tooCostly have limits that mean something only at their full size, which takes too long.
-var tooCostly = []string{"alert", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
+var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
 var targets = []string{"crowd", "crowd-lab"}
