@@ -55,7 +55,7 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab"}
+var targets = []string{"crowd", "crowd-lab", "crowd-machines"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte
