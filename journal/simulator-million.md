@@ -41,11 +41,14 @@ The run is the first 34 s of `crowd --scale 5`: 100 servers, 130,000 viewers and
 | e31b68fb | 82, 90, 96 | 1,834, 1,952, 2,062 | 9.6 to 9.8 |
 | With the changes | 41, 44, 46 | 1,086, 1,144, 1,190 | 8.4 |
 
-That is 15.4 µs a packet, with 26 cores busy. By packets, a million would take 25 core-hours, and by seconds watched 31. So the estimate is 50 to 70 minutes.
+That is 15.4 µs a packet, with 26 cores busy. By packets, a million would take 25 core-hours, and by seconds watched 31.
+
+At 5f5bf9e8, the whole of `crowd --scale 0.1` took 1,568 processor seconds with that little room for garbage, and ended with a live heap of 1.1 GB. Fifty times that is 22 core-hours and 55 GB.
+Part of that gain is the protocol's, which by then sent a quarter fewer packets. So the estimate for a million is 45 to 70 minutes and 70 to 85 GB.
 
 ## The results are the same
 
-The changes were made on e31b68fb, apart from all other work. After each one, twelve JSON reports were the same to the byte as before, with 1, 3, 5 or 7 workers:
+The changes were made on e31b68fb, apart from all other work. After each one, twelve JSON reports were the same to the byte as before, with up to 1, 3, 5 or 7 workers (a run uses about one for each 100 viewers at most):
 `schools`, `chaos` and `homes` at smaller scales, and three seeds each of `replay`, `replay --lines` and `replay --backup`. So were the reports of every timed run above,
 which are the only check of the collection between windows. The change to evictions was checked only by the checker's tests.
 
