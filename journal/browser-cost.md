@@ -33,6 +33,12 @@ handing frames to the browser about 100. So a relay would take about 0.45 even i
 
 Later runs of the same code gave as little as 0.16 and 0.57, so the gain from waiting may be noise. Both targets are missed.
 
+## A second look
+
+On a quiet machine with 32 cores, a relay with five children takes 0.48 to 0.54 cores, where 2801a211 takes 0.44 to 0.53. So the later target of 0.55 is met there, but by the faster machine and by no change.
+A profile of the Worker gave 251 thousandths of a core: 58 for handing frames to the browser, 33 for sealing, and 11 of the cryptography in two small packages that were not inlined.
+Those now are. That gain is within the noise, and was not measured by itself. Why the cost has risen by about a tenth is not known.
+
 ## Memory
 
 The first measure was the proportional share of resident pages, which rose and fell with every other Chromium on the machine. The node now reports its Go heap and its WebAssembly memory, DevTools gives
