@@ -71,3 +71,12 @@ A parent gives a child's place to a newer connection with the same key. It used 
 sent its subtree's counts into it. With two top relays squatting in `smoke`, 4 of 24 seeds showed too few watching. The parent now keeps
 taking counts on that connection, and none of the 24 does. A wrong guess was that false claims to be behind made the origin choose the
 wrong second. Taking the most watching of any second changed none of the four.
+
+## People who were unheard and did not exist
+
+With both pictures, 8 of 300 schedules of `random --lines` had a wrong count, and 7 of those called too many people unheard, always just after a full second.
+Each tree closes a second in a round of its own. Between the two rounds, one tree's new second was added to the other's from ten seconds before.
+The sum now goes by the second's number, and none of 1,400 fresh schedules had that fault.
+
+Ten of them still showed a wrong number for one picture, for up to 5 s. Two runs with too high a count were read, and in both many viewers were changing picture.
+Viewers count themselves at slightly different moments of a second, which may explain those. The low counts were not traced.

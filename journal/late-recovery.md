@@ -85,3 +85,6 @@ On the other 160 seeds the first row had 5 runs over 15 s and the second 4, so t
 The whole schedule was then played at e6512f53 on 96 seeds that had no part in any choice. It had a mean of 8.5 s, **2 runs over 15 s** and 19,882 chunks lost, which is about where 2801a211 was.
 
 Three ideas gained nothing: letting a strong joiner in beside pressed children, letting it take a late branch's place, and serving a joiner on trial before a late leaf.
+
+`random` seed 87 still recovers late on about a third of its network seeds. After the origin has been throttled, the whole tree stays 3 to 5 s late for 10 s,
+and joiners without upload wait beside free slots meanwhile. They seem to be held back for the late viewers. Holding them only while room is tight has not been tried.

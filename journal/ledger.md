@@ -150,3 +150,30 @@ Lines, struct fields and constants, without tests.
 The hope was that rules would go. Some did: the separate path for an unsure yield, the search for a lighter child, the count of returned viewers, two slots kept for a late child and the second queue.
 But tickets, promises and owed places were added. **With `ledger` counted, the code has grown by 555 lines,** and `admission` has grown too.
 The function that judges a request is as long as before, because who *may* have room is still policy. Only who *loses* it has become one rule.
+
+## Where the goals stand
+
+These are 1,400 fresh seeds of `random --lines`, from 900,001, with both pictures, at f612a649. The goal was 3,000 seeds with none of these violations, and it is missed.
+
+| | Schedules |
+| --- | --- |
+| `lost-to-joiner` | 19 |
+| `sent-away` | 5 |
+| `relay-overbooked` | 2 |
+| `wrong-child-gives-way` | 0 |
+| A wrong count on the console, which fails no run | 10 |
+
+The middle three rows count only a schedule's first violation. In 1,000 seeds with the full picture alone, 2801a211 had 2, 123, 12 and 1 of the first four.
+Three of the five evictions were beside a free slot, and were not traced. In the other two the child had been pressed for over 3 s, and the check saw no orphan that explained it.
+
+The mean room used is 0.75, where 2801a211 had 0.82. That figure counts only the full picture, so some of the difference is upload that now carries the small one.
+
+The code was to shrink, and that is missed too. These are lines, struct fields and constants, without tests. The later column includes the small picture, buildings and the work for large servers.
+
+| Package | 2801a211 | 742707d2 |
+| --- | --- | --- |
+| `downstream` | 2,400, 134, 2 | 2,942, 146, 12 |
+| `admission` | 1,034, 87, 9 | 1,289, 94, 10 |
+| `tuning` | 705, 12, 271 | 917, 18, 340 |
+| `ledger` | | 750, 45, 27 |
+| All of `internal/tree` | 12,027, 881, 89 | 20,788, 1,426, 242 |
