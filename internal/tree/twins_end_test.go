@@ -237,3 +237,17 @@ func TestAnOriginOnAnOldDiskFollowsItsOwnReopeningOfAnUntoldEnd(t *testing.T) {
 	w.run(10 * time.Second)
 	w.expect("after its restart", playout.Live, viewers)
 }
+
+func TestAnEndOutlastsAnOriginThatFailsBeforeItMissesTheOther(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(3)
+	w.isolate(w.first.machine)
+	w.first.node.SetEnded(w.now, true)
+	w.first.Node = nil
+	w.run(8 * time.Second)
+	w.backup.Node, w.parted = nil, nil
+	w.start(w.first)
+	w.run(10 * time.Second)
+	w.expectEnded("after its restart", true)
+}

@@ -2,7 +2,6 @@ package decision
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"umbra/internal/base/unit"
@@ -39,17 +38,19 @@ func (s Set) WithReport(now unit.Instant, r offair.Report) Set {
 // Missed returns what the origins signed before they heard of each stretch, the latest word first.
 func (s Set) Missed() []offair.Missed { return s.MissedOf(s.OffAir()) }
 
-// HeardAgain is the value of an EndHeard from the origin that had made the end itself, and forgotten it.
-const HeardAgain = "again"
-
-// Unheard reports whether the end that stands could not be told to the origin with numbers like the given one, and that one has not followed it since.
-func (s Set) Unheard(origin uint64) bool {
-	if heard := s.Get(EndHeard); heard.At >= s.Get(End).At && heard.Value != HeardAgain {
-		return false
+// HeardOnlyBy returns the value that EndHeard has while the origin with numbers like the given one is alone in knowing of its end.
+func HeardOnlyBy(origin uint64) string {
+	if chunk.SameOrigin(origin, chunk.Number(1, 0)) {
+		return "first"
 	}
-	return slices.ContainsFunc(s.Missed(), func(m offair.Missed) bool {
-		return m.IsUntold() && m.To == unit.Never && chunk.SameOrigin(m.Last, origin)
-	})
+	return "backup"
+}
+
+// Unheard reports whether the origin with numbers like the given one has yet to follow the end that stands.
+func (s Set) Unheard(origin uint64) bool {
+	end, heard := s.Get(End), s.Get(EndHeard)
+	ended, _ := s.Ended()
+	return ended && end.Value != "" && heard.At >= end.At && heard.Value != "" && heard.Value != HeardOnlyBy(origin)
 }
 
 // MissedOf is Missed for some of the stretches.

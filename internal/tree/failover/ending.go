@@ -82,15 +82,23 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 	if ended, _ := merged.Ended(); ended == b.cfg.Ended || ended != (merged.Get(decision.End).Value != "") || !hasSigned {
 		return merged
 	}
-	if merged.Unheard(b.othersNumber()) {
-		return merged.Merge(merged.Next(now, decision.EndHeard, decision.HeardAgain))
+	if merged.Unheard(b.othersNumber()) { // this origin made the end, and has forgotten it
+		return b.withHeardAlone(now, merged)
 	}
 	return merged.Merge(merged.Next(now, decision.EndHeard, ""))
 }
 
+// ownNumber returns one that is like this origin's. The two take turns at the epochs.
+func (b *Broadcaster) ownNumber() uint64 { return b.othersNumber() + chunk.Places }
+
+// withHeardAlone adds to a set that the other origin has yet to hear of the end.
+func (b *Broadcaster) withHeardAlone(at unit.Instant, set decision.Set) decision.Set {
+	return set.Merge(set.Next(at, decision.EndHeard, decision.HeardOnlyBy(b.ownNumber())))
+}
+
 // withHeard adds to a set that this origin has heard of the end, if the set says that it has not.
 func (b *Broadcaster) withHeard(now unit.Instant, set decision.Set) decision.Set {
-	if !set.Unheard(b.othersNumber() + chunk.Places) { // the next epoch is like this origin's
+	if !set.Unheard(b.ownNumber()) {
 		return set
 	}
 	_, asOf := set.Ended()
@@ -105,7 +113,11 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	b.saveClockOfEnd(clock)
 	now := b.wake(local)
 	b.late.beforeEnd = b.othersProgress()
-	b.adopt(b.withUntold(now, b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)))
+	set := b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)
+	if ended && b.mayHavePartner() {
+		set = b.withHeardAlone(set.Get(decision.End).At, set)
+	}
+	b.adopt(b.withUntold(now, set))
 }
 
 // EndUntold reports whether the last end or reopening was made here, and the other origin has not confirmed it.
