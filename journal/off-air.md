@@ -90,7 +90,16 @@ So doubt needs the word of the origin that ended the show that it could not tell
 An origin used to delete waiting chunks on an assumed comparison. It now sets them aside.
 
 On real programs that was not enough. The origin that had ended the show came back, viewers showed it the other's later slices, and it took those for a reopening. The end then left the log's stretches, and about 20 s from off air were exported with no word.
-A running origin already ignored such slices while the other had not been told. It now recalls that at a start.
+A running origin already ignored such slices while the other had not been told. Recalling that at a start was not enough, and went too far in one case:
+
+| Case | With the recall at a start |
+| --- | --- |
+| Either origin has lost its disk, and gets the end from keepers | It reopened the show. On real programs, 23 s from off air were played and exported, with exit status 0. |
+| The origin fails before it has noticed that the other is gone | It reopened the show, since nothing said that the other had not been told. |
+| The origin reopens the show with the backup off, and then starts on an old disk | It ignored its own later slices, and stayed ended. |
+
+So the decisions now say it. Each end comes with an `end/heard` that names the origin which alone knows of it, and the other origin clears that name when it follows the end. Until then, none of that origin's slices shows a reopening.
+An origin that has lost its disk is still on air until keepers have answered.
 
 A small chunk begins with the last 43 ms of the sound before it, because AAC frames overlap. Encoding each chunk's sound alone clicks at every join, and looking ahead would leak at the other end.
 So whoever refuses a full chunk now refuses the next small one too. That costs one more second, and only after an end that was heard late.
