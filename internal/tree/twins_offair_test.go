@@ -116,3 +116,20 @@ func backlogFromOffAir(t *testing.T, staying int, originsFirst bool) error {
 	}
 	return nil
 }
+
+func TestAReopeningOutlastsAnOriginThatCouldTellNobody(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(3)
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.isolate(w.first.machine)
+	w.first.node.SetEnded(w.now, false)
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	var seen error
+	if ended, _ := w.backup.decisions.Ended(); ended {
+		seen = fmt.Errorf("the backup has %v", w.backup.decisions.All())
+	}
+	knownbug.Open(t, "An end or a reopening is lost if its origin fails for good before it has reached the other origin, a keeper or a viewer.", seen)
+}
