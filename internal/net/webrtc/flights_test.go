@@ -83,9 +83,7 @@ func FuzzFlight(f *testing.F) {
 		s, _, _ := offline(t)
 		batch := []datagram.Datagram{from(1, 1000, standin.Check(standin.RTP, ""))}
 		for i, body := range [][]byte{hello, exchange, nil} {
-			h := message.Header{Type: []message.Type{message.TypeServerHello, message.TypeServerKeyExchange, message.TypeServerHelloDone}[i], MessageSequence: uint16(i)}
-			h.Length, h.FragmentLength = uint32(len(body)), uint32(len(body))
-			raw := append(sure(h.Marshal()), body...)
+			raw := whole([]message.Type{message.TypeServerHello, message.TypeServerKeyExchange, message.TypeServerHelloDone}[i], uint16(i), body)
 			batch = append(batch, from(1, 1000, append(appendRecordHeader(nil, handshakeRecord, uint64(i), len(raw)), raw...)))
 		}
 		s.receive(batch)
