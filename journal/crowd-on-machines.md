@@ -33,3 +33,12 @@ The lab called the run overloaded: the busiest machine was over 85% busy from 12
   The lab had a bug that fits: it went on starting viewers at a carrier's address that was on the lost machine. That is mended. The run kept no logs to prove it.
 - Five more were told late in the last 7 s, and four viewers were over 9 s behind for up to 0.15 s without saying so.
 - From 230 s the median lag rose from 1.4 to 3.3 s. The slowest machine's switch was then 10 ms late.
+
+## The second run
+
+It was at 11609b08, on 80 machines, because the first had seemed short of cores. That guess was wrong. No second was dark until 190 s, so the six joiners had been the lab's bug.
+Then it collapsed: 5.5% of all seconds were dark, and there were 6,326 violations.
+
+The lab's conductor had fallen behind. For each viewer's status it searched all processes for the one on a host, so its work grew with the square of the crowd.
+It then answered the parts' pings late, and their clocks, which followed the last 5 s of answers, went wrong by up to 12 s. Datagrams between machines were due at the wrong times, and the source was late.
+The first run had the same fault, with 3.7 s. The search is now one look-up, and a clock keeps its surest exchange. A third run is needed to answer the question.

@@ -3,28 +3,33 @@
 package part
 
 import (
-	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// The clock is first trusted after leastExchanges, and follows the best of the
-// last keptExchanges: about five seconds' worth, over which drift is slight.
 const (
+	// The clock is first trusted after leastExchanges.
 	leastExchanges = 10
-	keptExchanges  = 256
+	// Two machines' clocks drift apart by at most one part in driftParts.
+	driftParts = 10_000
 )
 
-// clock follows the conductor's, as NTP does: the quickest recent exchange
-// gives the offset, to within half its round trip. Wall clocks play no part.
+// clock follows the conductor's, as NTP does: an exchange gives the offset to within half its round trip,
+// plus the drift since then. The surest one counts, so a busy conductor cannot move the clock. Wall clocks play no part.
 type clock struct {
 	start         time.Time
 	offset, doubt atomic.Int64
-	exchanges     []exchange // only adjust touches them
+
+	// Only adjust touches these.
+	exchanges int
+	best      exchange
 }
 
-type exchange struct{ roundTrip, offset time.Duration }
+type exchange struct{ at, roundTrip, offset time.Duration }
+
+func (e exchange) doubt(now time.Duration) time.Duration {
+	return e.roundTrip/2 + (now-e.at)/driftParts
+}
 
 func newClock() *clock { return &clock{start: time.Now()} }
 
@@ -34,10 +39,14 @@ func (c *clock) shared() time.Duration { return c.own() + time.Duration(c.offset
 
 // adjust takes in an answer, and reports whether the clock can be trusted.
 func (c *clock) adjust(p Pong) bool {
-	roundTrip := c.own() - p.Asked
-	c.exchanges = append(c.exchanges[max(len(c.exchanges)+1-keptExchanges, 0):], exchange{roundTrip, p.Clock - p.Asked - roundTrip/2})
-	best := slices.MinFunc(c.exchanges, func(a, b exchange) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	c.offset.Store(int64(best.offset))
-	c.doubt.Store(int64(best.roundTrip / 2))
-	return len(c.exchanges) >= leastExchanges
+	now := c.own()
+	roundTrip := now - p.Asked
+	latest := exchange{now, roundTrip, p.Clock - p.Asked - roundTrip/2}
+	if c.exchanges == 0 || latest.doubt(now) < c.best.doubt(now) {
+		c.best = latest
+	}
+	c.exchanges++
+	c.offset.Store(int64(c.best.offset))
+	c.doubt.Store(int64(c.best.doubt(now)))
+	return c.exchanges >= leastExchanges
 }

@@ -89,7 +89,7 @@ func TestLargeItemsAreDescribedInStretches(t *testing.T) {
 
 func TestClockFollowsTheQuickestExchange(t *testing.T) {
 	c := newClock()
-	for _, oneWay := range []time.Duration{time.Hour, time.Minute, 2 * time.Hour} {
+	for _, oneWay := range append([]time.Duration{time.Hour, time.Minute}, slices.Repeat([]time.Duration{2 * time.Hour}, 1000)...) {
 		// The question takes no time and the answer all of it: the worst case.
 		asked := c.own() - oneWay
 		c.adjust(Pong{Asked: asked, Clock: asked + 100*time.Hour})

@@ -126,13 +126,10 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 // onlyProbes reports whether a host runs a browser that cannot be feeding the viewer, because it is the viewer's child or
 // has no parent. The switch cannot tell the bursts with which such a browser measures its upload from the stream.
 func (c *conductor) onlyProbes(host int, viewer check.ProcID) bool {
-	if c.world.hosts[host].seats > 1 {
+	h := c.world.hosts[host]
+	l := c.shape.links[h.newest]
+	if h.seats != 1 || l == nil || !c.world.procs[h.newest].Kind.InBrowser() {
 		return false
 	}
-	for id, l := range c.shape.links {
-		if p := c.world.procs[id]; int(p.Host) == host && p.Kind.InBrowser() && c.world.latest[p.Peer] == id {
-			return id != c.shape.links[viewer].parent && (l.parent == viewer || l.parent == check.NoProc)
-		}
-	}
-	return false
+	return h.newest != c.shape.links[viewer].parent && (l.parent == viewer || l.parent == check.NoProc)
 }

@@ -43,7 +43,8 @@ type host struct {
 	// The first host on a line, or at an address, lists all that are there.
 	onLine, atAddress []check.HostID
 	seats             int
-	station           bool // it adds files to the archive
+	newest            check.ProcID // that has started on it
+	station           bool         // it adds files to the archive
 	// stream is the last second's stream data, by the host that sent it.
 	stream map[int]int64
 }
@@ -138,7 +139,7 @@ func (w *world) changeLines(ids []check.HostID, change func(*fabric.Line)) {
 
 func (w *world) Start(p director.Process) {
 	h := w.hosts[p.Host]
-	h.seats = max(h.seats, p.Seat+1)
+	h.seats, h.newest = max(h.seats, p.Seat+1), p.ID
 	if w.NoArchive {
 		p.KeepBytes = 0
 	}
