@@ -75,7 +75,7 @@ func TestAViewerWhoseLineCannotCarryTheStreamKeepsNobodyInTheQueue(t *testing.T)
 // Only two peers can feed the narrow viewer, and the origin cannot judge a line below the relay.
 func TestANarrowViewerBelowARelayKeepsNobodyInTheQueue(t *testing.T) {
 	t.Parallel()
-	waiting := func(seed int, downloadMbps float64) int {
+	atEnd := func(seed int, downloadMbps float64) (waiting, behind int) {
 		s, err := scenario.Parse(fmt.Appendf(nil, `
 			name = "narrow-below-a-relay"
 			seed = %d
@@ -97,11 +97,14 @@ func TestANarrowViewerBelowARelayKeepsNobodyInTheQueue(t *testing.T) {
 			r.WriteSummary(t.Output())
 			t.Fail()
 		}
-		return r.Recovery.WaitingAtEnd
+		return r.Recovery.WaitingAtEnd, r.Recovery.BehindAtEnd
 	}
 	for seed := 1; seed <= 3; seed++ {
-		if narrow, wide := waiting(seed, 0.3), waiting(seed, 5); narrow > wide {
-			t.Errorf("with seed %d, %d wait at the end, and only %d if that viewer's line is wide", seed, narrow, wide)
+		waiting, behind := atEnd(seed, 0.3)
+		others := waiting + behind - 1 // the narrow viewer is behind if it has ever finished a chunk, and otherwise waiting
+		wide, _ := atEnd(seed, 5)
+		if others > wide {
+			t.Errorf("with seed %d, %d others wait or are behind at the end, and only %d wait if that viewer's line is wide", seed, others, wide)
 		}
 	}
 }
