@@ -42,10 +42,24 @@ Its own core now limits the small picture, somewhat above 15,000 children.
 | Change | Gain |
 | --- | --- |
 | Workers (728d32c3) | Offered 4,000 on five cores, one thread took 709 and the workers 2,673. In two runs on a host that was short of cores, it was 433 and 407 against 1,413 and 2,512. |
+| DTLS flights without pion's client (f703565f) | 1,500 handshakes a second took 2.62 / 2.67 / 2.32 further cores just before it, and 1.33 / 1.30 / 1.51 at 97b626cf |
 | Lane keys are agreed on the workers (29b99734) | Four X25519 steps took 0.24 ms of the node's time for each dial on the busy machine, which is a third of it at 1,500 a second |
 | Datagrams are opened and decoded on the reader (9f253c64) | That was 24% of the node's time on the busy machine |
 | Questions get an eighth of each turn, and stale ones none (45c4bb49, 0a0e15fe) | Not timed by itself. Answers were 11% of an overloaded relay's time on the busy machine, all of it on the node's core. |
 | No look at each child for a request (260508a6) | Not timed by itself. Finding a free seat had cost the square of the children. `server-lost` and `shortage`, scaled down, gave the same counters before and after. |
+
+Four smaller changes were each taken out of 97b626cf by itself, with 2,000 browsers on the full picture and five cores:
+
+| Variant | Cores used | Memory for each |
+| --- | --- | --- |
+| As built | 1.69 / 1.33 / 1.46 | 22 to 24 kB |
+| The workers share one socket | 1.75 / 1.59 / 1.56 | 22 to 23 kB |
+| pion's SRTP contexts | 1.69 / 1.63 / 1.41 | 25 to 28 kB |
+| A turn every 0.25 ms, in place of 2 ms | 1.60 / 1.63 / 1.58 | 22 kB |
+| No huge pages | 1.62 / 1.52 / 1.43 | 21 to 22 kB |
+
+Their medians are 4 to 12% higher, but all lie within the first row's range, so none of these gains in time is proven. Only the 4 kB for each child is.
+I had expected huge pages to gain far more. They and the SRTP were meant for 15,000 small children, where they have not been timed by themselves. If they gain nothing there, take them out.
 
 ## What failed, and wrong guesses
 
@@ -60,6 +74,8 @@ Its own core now limits the small picture, somewhat above 15,000 children.
 
 ## What is left
 
+- A rush is admitted more slowly than it can connect. 2,800 small children that came within two seconds took 10.3 to 11.3 s until the last played, and lost nothing. The cause was not traced.
+- A data channel costs 2.5 times what RTP does, and was not worked on or compared with 2801a211.
 - Everything was measured on loopback. No real network card has been tried.
 - In a run before 9f253c64, on a host that withheld 76 core-seconds in 41 s, 7,323 small children lost 11% of their chunks. The stand-ins were short of processor too, so the relay's part in that is not known.
 - A node with over 1,024 children looks at no more than two million of them a second for requests that could displace one, and refuses such requests beyond that.

@@ -17,7 +17,7 @@ const (
 
 // handshake sends and repeats a link's flights, until the browser shows that it has the keys. It is safe for concurrent use.
 //
-// pion/dtls's own client took four times as long, mostly for its goroutines and its garbage. See journal/filling-a-server.md.
+// With pion/dtls's own client, a browser's handshakes took nearly twice the processor time. See journal/filling-a-server.md.
 type handshake struct {
 	link *link
 
