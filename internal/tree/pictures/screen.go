@@ -198,12 +198,16 @@ func (s *screen) offerSmall(c played) {
 }
 
 func (s *screen) passSmall(c played) {
-	if !waiting(s.smallState) { // otherwise its word follows this chunk
+	live := s.smallState == playout.Live
+	if !live && !waiting(s.smallState) { // a waiting node's word follows this chunk
 		s.tellSmall(s.smallState)
 	}
 	s.reportSmallGap(c.Seq)
 	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = c.at, max(s.shown, c.Seq), true, true
 	s.small.Play(c.Chunk)
+	if live { // which is true of the screen only now
+		s.tellSmall(playout.Live)
+	}
 }
 
 func waiting(state playout.State) bool { return state == playout.Joining || state == playout.Queued }
