@@ -108,7 +108,7 @@ describes the product as it is today.
 - [Withdrawals, editions and mirrors](editions.md)
 - [How a viewer finds the archive](viewers-learn-keepers.md)
 - [When the origin's disk fails](origin-disk.md)
-- [The speed of adding and fetching](archive-speed.md)
+- [The speed of adding and fetching](archive-speed.md), and [the archive at its full count](archive-at-full-count.md)
 - [Pieces over TCP between fast peers](archive-tcp.md)
 - [Why a keeper's memory grows](keeper-memory.md)
 
