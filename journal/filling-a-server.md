@@ -75,7 +75,8 @@ I had expected huge pages to gain far more. They and the SRTP were meant for 15,
 ## What is left
 
 - A rush is admitted more slowly than it can connect. 2,800 small children that came within two seconds took 10.3 to 11.3 s until the last played, and lost nothing. The cause was not traced.
-- A data channel costs 2.5 times what RTP does, and was not worked on or compared with 2801a211.
+- Data channels have become a third dearer. 500 of them took 0.88 / 0.88 / 0.87 cores at 74a5f37b, and 0.68 / 0.65 / 0.65 at 2801a211. The stand-ins' own cost rose as much. The cause was not traced.
+- A browser that gets RTP and answers on a data channel was not measured.
 - Everything was measured on loopback. No real network card has been tried.
 - In a run before 9f253c64, on a host that withheld 76 core-seconds in 41 s, 7,323 small children lost 11% of their chunks. The stand-ins were short of processor too, so the relay's part in that is not known.
 - A node with over 1,024 children looks at no more than two million of them a second for requests that could displace one, and refuses such requests beyond that.
