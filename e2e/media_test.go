@@ -65,7 +65,7 @@ func TestFramesThreeHopsDownAreTheEncoders(t *testing.T) {
 			t.Parallel()
 			origin := startInput(t, func(output string) *exec.Cmd {
 				return ffmpeg(t, "-re -stream_loop -1 -i "+file+" -c copy "+output)
-			}, "--upload", oneSlot)
+			}, "--upload", oneSlot, "--small", "off") // a viewer that waits for its place would begin with the small picture's frames
 			_, viewer := startThreeHops(t, origin)
 
 			const frames = 150
