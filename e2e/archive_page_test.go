@@ -50,12 +50,17 @@ func TestTheArchivePageTellsVersionsApartAndSaysWhenNobodyAnswers(t *testing.T) 
 	if marks() != "newest,older" {
 		t.Errorf("the rows are marked %q", marks())
 	}
+	const lastFile = "#files tr:last-child a"
+	p.tabTo(lastFile)
 	for _, n := range append(keepers, origin) {
 		n.kill()
 	}
 	p.waitText("archive-notice", "cannot be fetched now")
 	if marks() != "Unavailable now,newest,Unavailable now,older" {
 		t.Errorf("the rows are marked %q", marks())
+	}
+	if !eval[bool](p, "document.activeElement.matches(%q)", lastFile) {
+		t.Error("the keyboard lost its place when the rows changed")
 	}
 	p.look("archive-nobody")
 }

@@ -74,13 +74,17 @@ export function make(tag, attributes = {}, ...children) {
 
 /**
  * Gives an element new children, unless they equal those that it has.
+ * If a control among them had the focus, its equal gets it, so that the keyboard keeps its place.
  * @param {string} id
  * @param {Node[]} children
  */
 export function fill(id, children) {
   const parent = find(id, Element);
   const old = parent.childNodes;
-  if (old.length !== children.length || children.some((child, i) => !child.isEqualNode(old[i]))) {
-    parent.replaceChildren(...children);
-  }
+  if (old.length === children.length && children.every((child, i) => child.isEqualNode(old[i]))) return;
+  const focused = document.activeElement;
+  parent.replaceChildren(...children);
+  if (!focused || focused.isConnected) return;
+  const same = [...parent.querySelectorAll(focused.localName)].find((control) => control.isEqualNode(focused));
+  if (same instanceof HTMLElement) same.focus({ preventScroll: true });
 }
