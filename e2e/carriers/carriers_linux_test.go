@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -19,18 +20,45 @@ func home(uploadMbps float64) line {
 	return line{uploadMbps: uploadMbps, nat: netmodel.ConeNAT, loss: 0.01}
 }
 
-// Each peer has room for one child, so each must take the one before it.
+// Each peer has room for one child, so each joins below the last. Two of them change places if they measure
+// unequal round trips, and then each has been the other's parent.
 func TestChromiumAndFirefoxAreEachOthersParent(t *testing.T) {
 	w := newWorld(t, oneSlot)
-	chain := []*peer{w.origin}
+	var chain []*peer
+	byProgram := map[string][]*peer{}
 	for i, name := range []string{browser.Chromium, browser.Firefox, browser.Chromium, browser.Firefox} {
-		chain = append(chain, w.prepareBrowser(fmt.Sprint(name, " at depth ", i+1), home(oneSlot), name, ""))
+		p := w.prepareBrowser(fmt.Sprint(name, " ", i+1), home(oneSlot), name, "")
+		chain, byProgram[name] = append(chain, p), append(byProgram[name], p)
 	}
-	for i, child := range chain[1:] {
-		parent := chain[i].hasSlot()
-		child.tap().playsUnder(parent)
+	previous := w.origin
+	for i, p := range chain {
+		previous.hasSlot()
+		previous = p.tap().hasStarted()
+		w.formChain(chain[:i+1])
+		p.plays()
 	}
-	w.keepPlaying(5, chain[1:]...)
+	w.keepPlaying(5, chain...)
+	for parent, child := range map[string]string{browser.Chromium: browser.Firefox, browser.Firefox: browser.Chromium} {
+		if !slices.ContainsFunc(byProgram[child], func(p *peer) bool { return slices.ContainsFunc(byProgram[parent], p.hasPlayedUnder) }) {
+			t.Errorf("%s never played under %s", child, parent)
+		}
+	}
+}
+
+// formChain waits until the peers are one below the other under the origin, in any order.
+func (w *world) formChain(peers []*peer) {
+	w.t.Helper()
+	w.eventually(fmt.Sprint("a chain of ", len(peers)), func() bool {
+		parent := w.origin
+		for range peers {
+			i := slices.IndexFunc(peers, func(p *peer) bool { return p.now().Parent == parent.now().Peer })
+			if i < 0 {
+				return false
+			}
+			parent = peers[i]
+		}
+		return true
+	})
 }
 
 func TestBrowserFeedsProgramsAndBrowsersThatCannotSendRTP(t *testing.T) {
@@ -128,8 +156,11 @@ func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
 	w.startBrowser("ordinary", home(noSlot), browser.Chromium, "").playsUnder(w.origin)
 	strict := home(noSlot)
 	strict.nat = netmodel.SymmetricNAT
-	open := w.startRelay(line{uploadMbps: 20})
+	// That host must be a stranger. So the relay has no slot at first, or the browser might already have taken it as a standby.
+	open := w.startProgram("relay", line{uploadMbps: 20}, "relay", w.link.String(), "--upload", "20Mbps", "--max-upload", "1Mbps")
 	w.eventually("the relay to know that it is open", func() bool { return open.now().Reach == "open" })
+	open.control("max-upload", `{"rate":"none"}`)
+	open.hasSlot()
 	w.link.Entries = []invite.Address{invite.AddressOf(open.addr())}
 	want := map[*peer]string{
 		w.startBrowser("strict Chromium", strict, browser.Chromium, ""):       "symmetric-nat",

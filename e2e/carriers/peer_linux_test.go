@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -44,6 +45,7 @@ type peer struct {
 	status  status
 	text    []byte // of the status
 	played  int
+	parents []string        // at each chunk that it played
 	skipped int             // chunks between those that it played
 	delays  []time.Duration // from each chunk's last byte at the origin, for the log
 }
@@ -168,6 +170,19 @@ func get(ctx context.Context, client *http.Client, url string, read func(io.Read
 	}
 }
 
+// control uses one of a program's controls.
+func (p *peer) control(name, body string) {
+	request, err := http.NewRequestWithContext(p.w.ctx, http.MethodPost, p.ready.HTTP+"/control/"+name, strings.NewReader(body))
+	must(p.w.t, err)
+	request.Header.Set("Authorization", "Bearer "+p.ready.Token)
+	response, err := p.client.Do(request)
+	must(p.w.t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		p.w.t.Fatalf("%s answered %s with %s", p.name, name, response.Status)
+	}
+}
+
 // watch keeps the peer's status up to date, and checks all that it plays against what the origin was given.
 func (p *peer) watch(url string) {
 	w := p.w
@@ -203,6 +218,7 @@ func (p *peer) check(played io.Reader) {
 		if p.played++; last >= 0 {
 			p.skipped += sent.index - last - 1
 		}
+		p.parents = append(p.parents, p.status.Parent)
 		p.delays = append(p.delays, time.Since(sent.ended).Round(time.Millisecond))
 		p.mu.Unlock()
 		last = sent.index
@@ -224,8 +240,28 @@ func (p *peer) counts() (played, skipped int) {
 // playsUnder waits until the peer has played a chunk as the other's child.
 func (p *peer) playsUnder(parent *peer) *peer {
 	p.w.t.Helper()
-	p.w.eventually(p.name+" to start", func() bool { return p.now().Peer != "" })
+	p.hasStarted()
 	p.w.eventually(p.name+" to be the child of "+parent.name, func() bool { return p.now().Parent == parent.now().Peer })
+	return p.plays()
+}
+
+func (p *peer) hasPlayedUnder(parent *peer) bool {
+	id := parent.now().Peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Contains(p.parents, id)
+}
+
+// hasStarted waits until the peer gives its status.
+func (p *peer) hasStarted() *peer {
+	p.w.t.Helper()
+	p.w.eventually(p.name+" to start", func() bool { return p.now().Peer != "" })
+	return p
+}
+
+// plays waits until the peer has played another chunk.
+func (p *peer) plays() *peer {
+	p.w.t.Helper()
 	before, _ := p.counts()
 	p.w.eventually(p.name+" to play", func() bool { played, _ := p.counts(); return played > before })
 	return p
