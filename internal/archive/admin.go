@@ -246,7 +246,7 @@ func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown erro
 	defer context.AfterFunc(ctx, func() { conn.CloseWrite(); conn.SetReadDeadline(time.Now().Add(stopPatience)) })()
 	request.Write(conn) // if it fails, so does the reading
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
-	if err != nil {
+	if err != nil || response.StatusCode != http.StatusOK { // the secret may be the last run's, read just before this run replaced it
 		return errDown
 	}
 	for decoder := json.NewDecoder(response.Body); ; {
