@@ -9,7 +9,7 @@ Machine 9 vanished in the lab's network at 120 s, and was really destroyed 5 s l
 
 ## The first run
 
-Both sides were built from the tree of 31ac4442.
+Both sides were built from a tree near 31ac4442.
 
 | | Real processes | Simulator |
 | --- | --- | --- |
@@ -41,4 +41,20 @@ Then it collapsed: 5.5% of all seconds were dark, and there were 6,326 violation
 
 The lab's conductor had fallen behind. For each viewer's status it searched all processes for the one on a host, so its work grew with the square of the crowd.
 It then answered the parts' pings late, and their clocks, which followed the last 5 s of answers, went wrong by up to 12 s. Datagrams between machines were due at the wrong times, and the source was late.
-The first run had the same fault, with 3.7 s. The search is now one look-up, and a clock keeps its surest exchange. A third run is needed to answer the question.
+The first run had the same fault, with 3.7 s. The search is now one look-up, and a clock keeps its surest exchange.
+
+## The third run, and the answer
+
+It was at 0f592283, on 64 machines, and no clock's doubt passed 5 ms. [Figures](../docs/figures.md#ten-thousand-real-processes-beside-the-simulator) has both sides.
+
+**They agree on who gets which picture, and how soon.** Both meet all the limits of `crowd`. The share of seconds at full quality is 43% against 44%, and the first picture's p99 is 4.1 against 3.7 s.
+
+**They do not agree on the tail of the lag,** whose p99 is 4.0 against 2.4 s, nor on refusals, of which the real joiners had twice as many.
+One machine was starved for 43 s, and its datagrams were up to 0.7 s late. The simulator has no such machine, and one run cannot say how much of the difference that explains.
+
+The lab reported nine violations, all within 14 s of the cut's end.
+
+- Four were a bug in the product, which all three runs had shown. `/played` said that the small picture was live up to 5 ms before its first fresh chunk. Simulated time does not pass between two records, so the simulator cannot see that. It is mended.
+- In four, a viewer was over 9 s behind for 0.07 to 1.24 s without saying so. In one, "behind" stood for 4.35 s too long. They were not traced. A starved process is known to report late.
+
+The three runs took 190 core-hours.
