@@ -28,6 +28,7 @@ type audit struct {
 	openedAt unit.Instant // askedAt before any postponement
 	failed   bool
 	closedAt unit.Instant // when an audit last ran out of time
+	vacancy  vacancy
 }
 
 // tested reports whether the parent has had its chance to test the present claim.
@@ -139,9 +140,13 @@ func (au *auditor) audit(now unit.Instant, ch *child, mayOpen, contested bool) {
 }
 
 // believe returns what of a child's summary the node accepts. A child that failed its audit counts as a leaf.
-func (au *auditor) believe(ch *child, s *wire.Summary) *wire.Summary {
+func (au *auditor) believe(now unit.Instant, ch *child, s *wire.Summary) *wire.Summary {
 	a, most := &ch.audit, ch.link.shown.Times(tuning.AuditSlack)
 	a.claim = min(s.Rank.Upload, au.node.Rate.Times(au.node.Tuning.SafeCost*tuning.ProbedSlots)) // no burst shows more
+	doubted := a.vacancy.doubts(now, s.Self.Free, au.node.Position.Tight, a.claim <= most)
+	if doubted {
+		s = withoutBoast(s)
+	}
 	if !a.failed && (!a.tested() || a.claim <= most) {
 		return s
 	}

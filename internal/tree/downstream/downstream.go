@@ -145,7 +145,7 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 		d.source.Congested(now)
 	}
 	if m.Summary != nil && d.Subtree.plausible(ch, m.Summary) {
-		d.Subtree.absorb(now, ch, d.auditor.believe(ch, m.Summary))
+		d.Subtree.absorb(now, ch, d.auditor.believe(now, ch, m.Summary))
 	}
 	if m.Summary != nil {
 		d.mover.invitePredecessor(now, ch, m.Head != 0)
