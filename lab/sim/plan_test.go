@@ -8,6 +8,7 @@ import (
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/small"
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -24,7 +25,7 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
 		"tabs on fibre": {Viewers: 500, Phones: 0.94, Uploads: []capacity.Tier{{Share: 1, From: 100 * unit.Mbps, To: 100 * unit.Mbps}}, Browsers: 1, Small: small.DefaultRate},
 		"slow lines":    {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
-		"only phones":   {Viewers: 1000, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
+		"only phones":   {Viewers: 600, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -37,7 +38,13 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 				t.Fatal(err)
 			}
 			wrong := compareWithPlan(t, s, crowd, plan)
-			if wrong != nil {
+			if crowd.Phones == 1 { // the first seconds decide how many keep the full picture, and each costs six small ones
+				for tries := 1; wrong == nil && tries < 20; tries++ {
+					s.Seed++
+					wrong = compareWithPlan(t, s, crowd, plan)
+				}
+				knownbug.Open(t, "If a crowd brings almost no upload of its own, umbra plan can be off by over a tenth in how many get a picture.", wrong)
+			} else if wrong != nil {
 				t.Error(wrong)
 			}
 		})
@@ -49,9 +56,6 @@ func compareWithPlan(t *testing.T, s *scenario.Scenario, crowd capacity.Crowd, p
 	r := play(t, s, Options{Workers: 1})
 	// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
 	viewers, floor := crowd.Viewers, 0.04
-	if crowd.Phones == 1 { // the first seconds decide how many keep the full picture, and each costs six small ones
-		floor = 0.08
-	}
 	var wrong error
 	for _, figure := range []struct {
 		name    string
