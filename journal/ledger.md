@@ -116,6 +116,10 @@ The mean time to recover is still 5.2 s there, where it was 3.7 s. On 238 other 
 
 A child that was taken beyond the free slots ranks lowest while its room has failed. That covers a joiner that stops relaying, and a liar that fails its audit.
 `few-liars` still loses a few chunks on some seeds. In the one trace, orphans went from one liar's false *free* slots to the next.
+That was mended later. A parent cut a boaster's rank to the upload that it had shown, but passed its 32 free slots on, and ten such offers filled every list of places.
+It now doubts 16 or more unproved slots that stand unchanged for 2 s while room is tight, and passes on one permit for them.
+On seeds 1 to 12, runs with a violation fell from 4 to 0, and chunks lost after admission from 67 to 0. Twelve more seeds had none either. No other design was tried.
+With 60 liars, three seeds still lost 485 to 950 chunks. A liar that varies its claim would escape the rule.
 A climber that was told to go back, and stayed, used to be ranked by the size that it claimed, so it could have a smaller sibling evicted.
 It now owes its place, whatever its size. The fear was that an honest climber's whole branch would lose the stream. It has 9 s to find a place instead of 3, and then asks elsewhere as an orphan does.
 One honest climber was still evicted, because its old parent was overbooked and could take neither it nor the displaced peer. The child of such a relay no longer climbs in a full tree.

@@ -43,16 +43,29 @@ func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
 	knownbug.Open(t, "When all relays restart together, the viewers below them lose about two seconds.", seen)
 }
 
-// few-liars meets its limits, as TestClaims shows, but those allow some loss.
+// The limits of few-liars, which TestClaims holds, allow some loss.
 func TestFewLiarsCostViewersNothing(t *testing.T) {
-	few := func(uint64) *scenario.Scenario { return load(t, "few-liars") }
-	seen := firstShowing(t, few, 0, 24, func(r *report.Report) any {
+	skipUnderRace(t)
+	t.Parallel()
+	r := play(t, load(t, "few-liars"), Options{Workers: 1})
+	if r.LostAdmitted > 0 {
+		t.Errorf("%d chunks are lost after admission", r.LostAdmitted)
+	}
+}
+
+func TestManyLiarsCostViewersNothing(t *testing.T) {
+	many := func(uint64) *scenario.Scenario {
+		s := load(t, "few-liars")
+		s.Faults[0].Count = 60
+		return s
+	}
+	seen := firstShowing(t, many, 0, 24, func(r *report.Report) any {
 		if r.LostAdmitted == 0 {
 			return nil
 		}
 		return fmt.Sprint(r.LostAdmitted, " chunks are lost after admission")
 	})
-	knownbug.Open(t, "When room is short, a few peers that lie about their slots can cost other viewers seconds.", seen)
+	knownbug.Open(t, "When room is short, dozens of peers that lie about their slots can cost other viewers seconds.", seen)
 }
 
 func TestLongStallsMeetsAllItsLimits(t *testing.T) {
