@@ -75,7 +75,11 @@ I had expected huge pages to gain far more. They and the SRTP were meant for 15,
 ## What is left
 
 - A rush is admitted more slowly than it can connect. 2,800 small children that came within two seconds took 10.3 to 11.3 s until the last played, and lost nothing. The cause was not traced.
-- Data channels have become a third dearer. 500 of them took 0.88 / 0.88 / 0.87 cores at 74a5f37b, and 0.68 / 0.65 / 0.65 at 2801a211. The stand-ins' own cost rose as much. The cause was not traced.
+- Data channels have become a third dearer. 500 of them took 0.88 / 0.88 / 0.87 cores at 74a5f37b, and 0.68 / 0.65 / 0.65 at 2801a211. The stand-ins' own cost rose as much.
+  Since ace91c6b, a full datagram on a data channel goes as two packets on IPv4 too, so that it fits a line with an MTU of 1,280. With ten children, and so no workers,
+  23,803 packets arrived in 4 s, against 13,359 at 2801a211. That is the likely cause, but it was not timed by itself. A lane that has carried larger packets would not need the split.
+- Once, on the busy machine, a relay with 1,400 small children, 100 callers a second and a pause of 2 s ended with 3 Mbps of its declared 10 Gbps, and its children had stopped playing.
+  Only cuts for congestion go so low, so it may have taken a lack of processor for a full line. Four more runs, three of them at a lowered priority, did not repeat that.
 - A browser that gets RTP and answers on a data channel was not measured.
 - Everything was measured on loopback. No real network card has been tried.
 - In a run before 9f253c64, on a host that withheld 76 core-seconds in 41 s, 7,323 small children lost 11% of their chunks. The stand-ins were short of processor too, so the relay's part in that is not known.
