@@ -5,6 +5,7 @@ package e2e
 // What the page downloads before its first picture.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -15,8 +16,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
+	"umbra/internal/app/site"
 	"umbra/internal/app/site/wasmpack"
 )
 
@@ -30,6 +35,9 @@ const stopNode = `self.Worker = class extends Worker {
 		self.stopNode = () => this.dispatchEvent(new ErrorEvent("error", {message: "unreachable"}));
 	}
 }`
+
+// noteStatus sets self.running once the node has spoken.
+const noteStatus = `addEventListener("umbra-status", () => self.running = true)`
 
 func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 	t.Parallel()
@@ -64,6 +72,65 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 		return fetched
 	})
 	eventually(t, "a picture from the whole node", playing)
+}
+
+// A reload that the host does not answer would leave the browser's own error page for good.
+func TestAPageWhoseNodeStopsWaitsForItsHostAndReloadsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	var lost atomic.Int32
+	var away atomic.Bool
+	address := serve(t, flakyHost(siteFor(t, startOrigin(t).Link), &lost, func(string) bool { return away.Load() }))
+	p := openPage(t, address+"/nothing")
+	p.prepare(stopNode)
+	p.prepare(noteStatus)
+	p.visit(address)
+	p.waitUntil("self.running")
+
+	away.Store(true)
+	eval[bool](p, "(setTimeout(stopNode), self.first = true)")
+	eventually(t, "the page to ask its host", func() bool { return lost.Load() > 0 })
+	p.waitText("curtain-detail", "keeps trying")
+	away.Store(false)
+	p.waitUntil("self.running && !self.first")
+
+	eval[bool](p, "(setTimeout(stopNode), true)")
+	p.waitText("curtain-detail", "cannot run in this page")
+}
+
+func TestAPageThatIsLoadingFollowsItsSiteToANewFolder(t *testing.T) {
+	t.Parallel()
+	files := siteFor(t, startOrigin(t).Link)
+	older := site.Files{}
+	for name, data := range files {
+		older[strings.Replace(name, "umbra-", "umbra-0", 1)] = data
+	}
+	older[site.Home] = bytes.ReplaceAll(files[site.Home], []byte(`="umbra-`), []byte(`="umbra-0`))
+	var published atomic.Bool
+	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) == "node.bin" {
+			published.Store(true)
+		}
+		// The older scripts stay, as if the browser had them in its cache.
+		name := strings.TrimPrefix(r.URL.Path, "/")
+		if !published.Load() || older[name] != nil && path.Ext(name) != ".bin" {
+			older.ServeHTTP(w, r)
+			return
+		}
+		files.ServeHTTP(w, r)
+	}))
+	p := openPage(t, address+"/nothing")
+	p.prepare(noteStatus)
+	p.visit(address)
+	p.waitUntil("self.running")
+}
+
+// waitUntil waits for a JavaScript expression to be true, also across a reload.
+func (p *page) waitUntil(condition string) {
+	p.t.Helper()
+	eventually(p.t, condition, func() bool {
+		holds, _ := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("!!("+condition+")"))
+		return holds
+	})
 }
 
 func TestThePageUnpacksEveryByteOfAModule(t *testing.T) {

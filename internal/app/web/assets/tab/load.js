@@ -38,7 +38,7 @@
 
   // The node is asked for once the scripts are on their way. It then holds none of them up, and the line is never idle.
   document.addEventListener("load", ({ target }) => {
-    if (self.earlyNode !== undefined || !self.RTCPeerConnection || !self.WebAssembly) return;
+    if (self.earlyNode !== undefined || !self.RTCPeerConnection || !self.WebAssembly || !self.MediaSource && !self.ManagedMediaSource) return;
     if (!(target instanceof HTMLLinkElement) || target.rel !== "stylesheet") return;
     const download = new AbortController();
     self.earlyNode = { download, answer: fetch(new URL("tab/node.bin", target.href), { signal: download.signal, priority: "low" }).catch(() => Response.error()) };

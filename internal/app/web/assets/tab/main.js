@@ -12,7 +12,7 @@ import { FedPicture } from "./fed.js";
 import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "./memory.js";
-import { DELAYED, missingFeature } from "./node.js";
+import { DELAYED, missingFeature, startAnew } from "./node.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
@@ -163,7 +163,7 @@ function follow(status) {
 
 async function replay() {
   const { Replay } = await import("./replay.js").catch(() => ({ Replay: undefined }));
-  if (!Replay) return void document.querySelector("script[type=module]")?.dispatchEvent(new Event("error")); // load.js then starts the page anew
+  if (!Replay) return startAnew();
   const live = JSON.parse(recall("sessionStorage", NOTES) || "{}");
   const recording = view.picture = new Replay(video, broadcast, live, (warnings) => showStage(null, warnings), giveUp);
   view.describe = () => recording.words();

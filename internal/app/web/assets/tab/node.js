@@ -65,10 +65,16 @@ function downloadBps() {
   return timing?.responseStart ? 8000 * timing.encodedBodySize / Math.max(1, timing.responseEnd - timing.responseStart) : 0;
 }
 
-/** A node that has stopped may have met a function that it lacks. So the page starts anew, with all of them. */
-function reloadWhole() {
-  history.replaceState({ ...history.state, wholeNode: true }, "");
-  location.reload();
+/** Has load.js reload the page once its host answers. */
+export function startAnew() {
+  document.querySelector("script[type=module]")?.dispatchEvent(new Event("error"));
+}
+
+/** Whether the host now has a page with another folder. Many hosts delete the old files when a site is published. */
+async function isSuperseded() {
+  const folder = new URL("..", import.meta.url).pathname.split("/").at(-2);
+  const page = await fetch(location.href, { cache: "no-cache" }).then((answer) => answer.text()).catch(() => "");
+  return page.includes('content="umbra site"') && !page.includes(`${folder}/`);
 }
 
 /** @returns {Promise<Worker>} once its scripts have loaded */
@@ -123,8 +129,18 @@ export class Node {
       take({ kind: "failed", why: `umbra cannot run in this page: ${why}.` });
     };
     const whole = "replay" in start || !!history.state?.wholeNode;
+    // A node that has stopped may have met a function that it lacks. So the page starts anew, with all of them.
+    const reloadWhole = () => {
+      running?.terminate();
+      take({ kind: "delayed" });
+      history.replaceState({ ...history.state, wholeNode: true }, "");
+      startAnew();
+    };
     const stopped = whole ? fail : reloadWhole;
-    const delayed = () => failed || take({ kind: "delayed" });
+    const delayed = async () => {
+      if (!failed) take({ kind: "delayed" });
+      if (await isSuperseded()) startAnew();
+    };
     const prepared = persist(loadWorker, delayed).then((worker) => {
       running = worker;
       worker.onerror = (event) => stopped(event.message);

@@ -30,4 +30,9 @@ onmessage = async ({ data: message }) => {
   }
 };
 
+// The page hears of an error by itself, but not of one in a promise, such as those that bring the datagrams.
+addEventListener("unhandledrejection", ({ reason }) => {
+  if (reason instanceof WebAssembly.RuntimeError) postMessage({ kind: "failed", why: reason.message });
+});
+
 postMessage("loaded");
