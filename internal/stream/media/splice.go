@@ -219,6 +219,19 @@ func (s *Segment) JoinSound(before *Segment) {
 	s.Audio = append(sound.pad(nil, s.Audio[0].DTS-format.Span(1)/2), s.Audio...)
 }
 
+// YieldToSound takes out the segment's silence wherever the chunks before and after it have sound. A browser whose sound goes
+// back in time drops the pictures up to the next keyframe. If nothing is left, the last frame is repeated, since a segment needs one.
+func (s *Segment) YieldToSound(before *Segment, after []Frame) {
+	if len(before.Audio) == 0 || len(after) == 0 {
+		return
+	}
+	last := before.Audio[len(before.Audio)-1]
+	s.Audio = slices.DeleteFunc(s.Audio, func(f Frame) bool { return f.DTS < last.DTS+last.Length/2 || f.DTS+f.Length/2 > after[0].DTS })
+	if len(s.Audio) == 0 {
+		s.Audio = []Frame{last}
+	}
+}
+
 // Shifted returns a copy of the frames, moved in time.
 func Shifted(frames []Frame, by Ticks) []Frame {
 	out := make([]Frame, len(frames))

@@ -4,7 +4,7 @@ import { messageOf, request } from "./api.js";
 import { bufferedEnd } from "./distance.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
-import { stepOverHoles } from "./holes.js";
+import { stepOverDropped, stepOverHoles } from "./holes.js";
 import { bridgePauses } from "./pauses.js";
 import { Picture } from "./picture.js";
 import { askedTimeMs, chapterLinks, momentKey, showClock } from "./programme.js";
@@ -38,8 +38,10 @@ const picture = new Picture(video, {
 /** The dates of the segments that the video has been given, in Unix ms. @type {Set<number>} */
 const given = new Set();
 const bridge = bridgePauses(video);
+const noteGiven = stepOverDropped(video, () => picture.hls?.latestLevelDetails?.fragments ?? []);
 picture.retime = (/** @type {HlsSegment} */ segment, /** @type {Uint8Array} */ bytes, /** @type {number} */ offsetS) => {
   given.add(segment.programDateTime ?? NaN);
+  noteGiven(segment);
   bridge(segment, bytes, offsetS);
 };
 
