@@ -30,3 +30,18 @@ Two `e2e` suites at once on the slowest machine, at a load of 84 on 8 cores, mis
 in all four runs. One suite passes there. On a faster machine, two suites at once failed
 `TestPlayersPlayThroughFaults` once, while its encoder ran at 61% of real time: mpv and VLC never make up
 such a delay. These tests were left as they are, and need a machine that does nothing else.
+
+## A second search, after the small picture and browsers as relays
+
+The timed stage was repeated five times on a busy machine with 32 cores. Each of these failed once.
+
+| Test | Cause | Mended in |
+| --- | --- | --- |
+| `TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed` | A command read the last run's secret just before a restarted origin stored its own, and took the refusal for an interruption | The product: the command waits, as for any origin that is starting |
+| `TestFramesThreeHopsDownAreTheEncoders` | The viewer waited for its place, so its playlist began with the small picture | The test: its show has no small picture |
+| `TestChromiumAndFirefoxAreEachOthersParent` | Two browsers with equal lines changed places | The test: the chain may have any order, and each program must have played under the other |
+| `TestBrowserBehindSymmetricNATKnowsIt` | The only third host took the relay as its standby, and so was no stranger whose call could show that the relay is open | The test: the relay has no slot until it knows |
+| `TestArchiveAndKeeperPages` | Not known. Its 161 presses of Tab take 7 s under load, and here 45 s were not enough | Perhaps the product: any change to the list sent the keyboard back to its first row, and no longer does |
+
+To find other tests that expect the full picture from the start, a build was made in which every viewer begins on the small one.
+Of 51 tests with video, the test of frames then failed with all three inputs, and one other failed when its encoder was starved of processor time.
