@@ -19,11 +19,11 @@ const fullSize = wire.MaxDatagram + wire.IPOverhead
 // wired is two hosts with no processes, 50 ms apart, on which a datagram takes 1 ms to leave.
 func wired(loss, queueMs float64) *simulation {
 	sc := &scenario.Scenario{Duration: 100, Network: scenario.Network{RTTMs: scenario.Range{40, 160}, Loss: loss, QueueMs: queueMs}}
-	s := &simulation{scenario: sc}
+	s := &simulation{scenario: sc, checker: check.New(sc)}
 	s.init(sc, 1)
 	s.shards[0].worker = s.workers[0]
-	for id, rtt := range []time.Duration{40 * time.Millisecond, 160 * time.Millisecond} {
-		id := check.HostID(id)
+	for _, rtt := range []time.Duration{40 * time.Millisecond, 160 * time.Millisecond} {
+		id := s.checker.AddHost(fullSize * 8e-3)
 		s.AddHost(director.Host{
 			ID: id, Line: id, Address: id, UploadMbps: fullSize * 8e-3, DownloadMbps: fullSize * 8e-2,
 			Quality: netmodel.Quality{RTT: rtt, Loss: loss, Queue: sc.Network.Queue()},
