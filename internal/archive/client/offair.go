@@ -79,8 +79,8 @@ func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, see
 // wasJudged reports whether a chunk's record shows that it is not from a stretch. Either it follows a reopening, which the log
 // may have lost, or a sender brought it to an origin that knew of the stretch.
 func wasJudged(at chain.Place, off offair.Stretch) bool {
-	known := chain.RecordOf(at.Link).KnownEnd
-	return off.From < known && known <= at.Time || off.From <= known && at.SentLate()
+	later := chain.RecordOf(at.Link).KnownEnd.Sub(off.Version())
+	return later > 0 && off.From.Add(later) <= at.Time || later >= 0 && at.SentLate()
 }
 
 // lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.
@@ -91,7 +91,7 @@ func lengthAfter(before, at chain.Place) time.Duration {
 // madeUnaware reports whether a chunk, or the given span after its start, was made during a stretch that its origin had not heard of.
 func madeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) bool {
 	ahead, compared := clocks.Ahead(at, off.Clock)
-	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.From
+	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.Version()
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

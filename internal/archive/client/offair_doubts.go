@@ -58,7 +58,7 @@ func (e *looseEnd) concerns(r offair.Report) bool {
 }
 
 func (e *looseEnd) unknownTo(at chain.Place) bool {
-	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < e.From
+	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < e.Version()
 }
 
 // judge reports whether it is unknown if a chunk is from the stretch, and if so, whether it seems to be.

@@ -169,6 +169,19 @@ func TestListsKeepWhatWasSignedAfterAReopeningThatTheLogLacks(t *testing.T) {
 	}
 }
 
+func TestListsLeaveOutAChunkThatKnewOnlyAnEarlierReopeningWithALaterDate(t *testing.T) {
+	reopened := decision.Set{}.WithEndOn(9, showSecond(3600), false)
+	unaware := chunkDeposit(7, 21, 21)
+	unaware.Files[0].Facts.Link = chain.Record{KnownEnd: reopened.Get(decision.End).At}.Link()
+	ended := reopened.WithEndOn(7, showSecond(20), true)
+	for _, set := range []decision.Set{ended, ended.WithEndOn(7, showSecond(25), false)} {
+		got, err := listOffAir(t, signedEntries{unaware}, set, catalogue.Filter{From: int64(showSecond(8))})
+		if err != nil || len(got) != 0 {
+			t.Errorf("with %v, it lists %v (%v)", set.OffAir(), got, err)
+		}
+	}
+}
+
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
 
 // chunkDeposit returns the entry of a chunk. Only chunk 4 had an audience.

@@ -30,7 +30,7 @@ type Record struct {
 	Corrected     bool
 	Correction    time.Duration
 	CorrectedFrom unit.Instant
-	// KnownEnd is the date of the last end or reopening that the origin had heard of, or zero.
+	// KnownEnd is the version of the last end or reopening that the origin had heard of, or zero.
 	KnownEnd unit.Instant
 	// Tape is zero unless the chunk is from a sender.
 	Tape Tape

@@ -15,15 +15,25 @@ type Stretch struct {
 	From, To unit.Instant
 	// Clock is the chunk.Header.Run of the clock that gave those dates, or zero if that is not known.
 	Clock uint64
+	// raised is how much later than From the end's version is.
+	raised time.Duration
 }
 
-// On returns the stretch with the dates of a clock that is so far ahead of its own.
+// Version returns that of the end among the operator's decisions. It is the end's date, unless it had to outrank something from a clock that is ahead.
+func (s Stretch) Version() unit.Instant { return s.From.Add(s.raised) }
+
+// WithVersion returns the stretch with another Version.
+func (s Stretch) WithVersion(version unit.Instant) Stretch {
+	s.raised = version.Sub(s.From)
+	return s
+}
+
+// On returns the stretch with the dates of a clock that is so far ahead of its own. It does not keep the version.
 func (s Stretch) On(clock uint64, ahead time.Duration) Stretch {
 	if s.To != unit.Never {
 		s.To = s.To.Add(ahead)
 	}
-	s.From, s.Clock = s.From.Add(ahead), clock
-	return s
+	return Stretch{From: s.From.Add(ahead), To: s.To, Clock: clock}
 }
 
 // Touches reports whether any part of a chunk was made during the stretch. Its last picture was made span after its first.

@@ -1,14 +1,17 @@
 package decision
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
 )
 
 // A decision of offAirKind is dated by a reopening, and its value is the date of the End that this took back.
+// Where a decision's At had to be later than its date, the value goes on with the difference: an End's with its own, and the other with both.
 // Either value may end with the clock that gave its dates.
 const endKind, offAirKind = "end", "off-air"
 
@@ -53,17 +56,31 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 // OffAir returns the stretches that are known, the latest first.
 func (s Set) OffAir() (stretches offair.Stretches) {
 	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {
-		_, clock := cutClock(s.Get(End).Value)
-		stretches = append(stretches, offair.Stretch{From: s.Get(End).At, To: unit.Never, Clock: clock})
+		stretches = append(stretches, openStretch(s.Get(End)))
 	}
 	for _, d := range s.all {
 		if d.Key.Kind() == offAirKind {
-			date, clock := cutClock(d.Value)
-			from, _ := strconv.ParseInt(date, 10, 64)
-			stretches = append(stretches, offair.Stretch{From: unit.Instant(from), To: d.At, Clock: clock})
+			stretches = append(stretches, closedStretch(d))
 		}
 	}
 	return stretches
+}
+
+// openStretch returns the one that an End begins.
+func openStretch(end Decision) offair.Stretch {
+	var raised time.Duration
+	value, clock := cutClock(end.Value)
+	fmt.Sscanf(value, EndValue(true)+" %d", &raised) // which most values lack
+	return offair.Stretch{From: end.At.Add(-raised), To: unit.Never, Clock: clock}.WithVersion(end.At)
+}
+
+// closedStretch returns the one in a decision of offAirKind.
+func closedStretch(d Decision) offair.Stretch {
+	var from unit.Instant
+	var fromRaised, toRaised time.Duration
+	value, clock := cutClock(d.Value)
+	fmt.Sscanf(value, "%d %d %d", &from, &fromRaised, &toRaised) // most values have only the first
+	return offair.Stretch{From: from, To: d.At.Add(-toRaised), Clock: clock}.WithVersion(from.Add(fromRaised))
 }
 
 // Undated returns the time of which OffAir may be wrong, because a signed slice has shown that the set lacks an end or a reopening.
@@ -76,7 +93,7 @@ func (s Set) Undated() offair.Stretches {
 	case ended:
 		return offair.Stretches{{From: end.At, To: unit.Never}}
 	}
-	return offair.Stretches{{From: end.At, To: shownAt}}
+	return offair.Stretches{{From: openStretch(end).From, To: shownAt}}
 }
 
 // withClock adds a clock to a value, unless it is zero.
@@ -94,21 +111,35 @@ func cutClock(value string) (rest string, clock uint64) {
 }
 
 // WithEnd is WithEndOn for a clock that is not known.
-func (s Set) WithEnd(now unit.Instant, ended bool) Set { return s.WithEndOn(0, now, ended) }
+func (s Set) WithEnd(now unit.Instant, ended bool) Set {
+	return s.WithEndOn(0, s.NextEnd(now, ended).At, ended)
+}
 
 // WithEndOn returns the set with the operator's new decision to end or reopen the broadcast, which the given clock has dated.
+// It outranks all that the set has. That raises its version, and never moves its date.
 func (s Set) WithEndOn(clock uint64, now unit.Instant, ended bool) Set {
-	next := s.NextEnd(now, ended)
+	return s.WithEndAbove(clock, now, 0, ended)
+}
+
+// WithEndAbove is WithEndOn for a decision that must also outrank what any clock has dated up to shown.
+func (s Set) WithEndAbove(clock uint64, now, shown unit.Instant, ended bool) Set {
+	next := s.NextEnd(max(now, shown+1), ended)
 	if ended {
+		if next.At != now {
+			next.Value += fmt.Sprintf(" %d", next.At.Sub(now))
+		}
 		next.Value = withClock(next.Value, clock)
 	}
-	if known := s.OffAir(); !ended && len(known) > 0 && known[0].To == unit.Never {
-		if clock != known[0].Clock {
-			clock = 0 // no one clock gave both dates
-		}
-		return s.Merge(next, s.stretchFrom(clock, known[0].From, next.At))
+	known := s.OffAir()
+	if ended || len(known) == 0 || known[0].To != unit.Never {
+		return s.Merge(next)
 	}
-	return s.Merge(next)
+	off := known[0]
+	off.To = now
+	if clock != off.Clock || now < off.From {
+		off.To, off.Clock = next.At, 0 // no one clock gave both dates
+	}
+	return s.Merge(next, s.nextStretch(next.At, off))
 }
 
 // WithoutKnownEnd returns the set with a reopening that is dated just after its own last word on the end. So it gives way to
@@ -117,7 +148,8 @@ func (s Set) WithoutKnownEnd(now unit.Instant) Set {
 	_, asOf := s.Ended()
 	more := []Decision{s.Next(0, End, ""), s.Next(max(now, asOf+1), EndHeard, "")}
 	if known := s.OffAir(); len(known) > 0 && known[0].To == unit.Never {
-		stretch := s.stretchFrom(0, known[0].From, now)
+		known[0].To, known[0].Clock = now, 0
+		stretch := s.nextStretch(now, known[0])
 		stretch.Basis = Assumed // the true reopening may have come earlier
 		more = append(more, stretch)
 	}
@@ -137,15 +169,22 @@ func (s Set) KeepingEndOf(earlier Set, now unit.Instant) Set {
 			to = min(to, off.From)
 		}
 	}
-	if to <= from+1 { // the set has the stretch, or the decision only takes that end back
+	if to <= from+1 || s.Get(End).At == stood[0].Version()+1 { // the set has the stretch, or the decision only takes that end back
 		return s
 	}
-	return s.Merge(s.stretchFrom(stood[0].Clock, from, to))
+	stood[0].To = to
+	return s.Merge(s.nextStretch(to, stood[0]))
 }
 
-func (s Set) stretchFrom(clock uint64, from, to unit.Instant) Decision {
-	value := strconv.FormatInt(int64(from), 10)
-	return s.Next(to, KeyOf(offAirKind, value), withClock(value, clock))
+// nextStretch returns a decision that records a stretch which is over.
+func (s Set) nextStretch(version unit.Instant, off offair.Stretch) Decision {
+	from := strconv.FormatInt(int64(off.From), 10)
+	d := s.Next(version, KeyOf(offAirKind, from), from)
+	if off.Version() != off.From || d.At != off.To {
+		d.Value += fmt.Sprintf(" %d %d", off.Version().Sub(off.From), d.At.Sub(off.To))
+	}
+	d.Value = withClock(d.Value, off.Clock)
+	return d
 }
 
 // NextEnd returns a new decision to end or reopen the broadcast, which is later than all that the set has on that.

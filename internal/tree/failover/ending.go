@@ -109,11 +109,11 @@ func (b *Broadcaster) withHeard(now unit.Instant, set decision.Set) decision.Set
 func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
-	clock := b.clockOfEnd()
+	clock, ahead := b.clockOfEnd()
 	b.saveClockOfEnd(clock)
 	now := b.wake(local)
 	b.late.beforeEnd = b.othersProgress()
-	set := b.cfg.Decisions.WithEndOn(clock, max(now, e.at+1), ended)
+	set := b.cfg.Decisions.WithEndAbove(clock, now.Add(ahead), e.at, ended)
 	if ended && b.mayHavePartner() {
 		set = b.withHeardAlone(set.Get(decision.End).At, set)
 	}

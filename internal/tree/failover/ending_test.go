@@ -51,3 +51,39 @@ func TestWhatARunSignedInIgnoranceNeitherEndsNorReopens(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndHasItsOwnClocksDatesThoughItOutranksALaterClock(t *testing.T) {
+	for name, meetsLaterClock := range map[string]func(b *loneBackup){
+		"a slice":    func(b *loneBackup) { b.show(1, -time.Hour, 0) },
+		"a decision": func(b *loneBackup) { b.Decide(b.Decisions().NextEnd(b.now.Add(time.Hour), false)) },
+	} {
+		b := newLoneBackup()
+		b.takeOver(b.now, OriginSilent)
+		meetsLaterClock(b)
+		from := b.now
+		b.SetEnded(from, true)
+		if got := b.Decisions().OffAir(); len(got) != 1 || got[0].From != from || b.Decisions().Get(decision.End).At <= from.Add(time.Hour) {
+			t.Errorf("after %s, an end at %d gives %v", name, from, b.Decisions().All())
+		}
+		b.feed("ab")
+		b.SetEnded(b.now, false)
+		if got := b.Decisions().OffAir(); len(got) != 1 || got[0].From != from || got[0].To != b.now || got[0].Clock != b.clock.run {
+			t.Errorf("after %s, off air is %v, want %d to %d", name, got, from, b.now)
+		}
+	}
+}
+
+func TestAReopeningIsDatedOnTheClockOfItsEnd(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		b := newLoneBackup()
+		b.takeOver(b.now, OriginSilent)
+		b.SetEnded(b.now, true)
+		want := b.Decisions().OffAir()[0]
+		b.correctClock(b.now, step)
+		want.To = b.now.Add(2 * time.Second)
+		b.SetEnded(want.To, false)
+		if got := b.Decisions().OffAir(); len(got) != 1 || got[0] != want {
+			t.Errorf("after a step of %v, off air is %v, want %v", step, got, want)
+		}
+	}
+}

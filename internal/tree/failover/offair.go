@@ -99,22 +99,27 @@ func (b *Broadcaster) hasMet(clock uint64) bool {
 	return met || clock == b.clock.run
 }
 
-// clockOfEnd returns the clock by which to date an end or a reopening. That of an end which stands serves if it has the node's time.
+// clockOfEnd returns the clock by which to date an end or a reopening, and how far it is ahead of the node's.
+// That of an end which stands serves if it has the node's time, or if the two have met.
 // A backup that has yet to follow a clock gives its own a name, and tells of it as of one that it has met.
-func (b *Broadcaster) clockOfEnd() uint64 {
+func (b *Broadcaster) clockOfEnd() (clock uint64, ahead time.Duration) {
 	for _, off := range b.cfg.Decisions.OffAir() {
 		lead, known := b.lead(off.Clock)
-		if off.To == unit.Never && known && (lead-b.clock.offset).Abs() < clockStep {
-			return off.Clock
+		switch {
+		case off.To != unit.Never || !known:
+		case (lead - b.clock.offset).Abs() < clockStep:
+			return off.Clock, 0
+		case b.hasMet(off.Clock):
+			return off.Clock, lead - b.clock.offset
 		}
 	}
 	if b.clock.run != 0 {
-		return b.clock.run
+		return b.clock.run, 0
 	}
 	name := b.random.Uint64() | 1
 	b.late.leads[name] = b.clock.offset
 	b.meet(name, 0)
-	return name
+	return name, 0
 }
 
 // onClock returns a stretch as a clock would have dated it. If the two clocks have not met, it keeps its dates and names no clock.
