@@ -279,6 +279,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 func (p *Peer) begin(batch []socket.Datagram) {
 	t := time.Now()
 	now := p.read(t)
+	p.endpoint.BeginTurn(t)
 	p.readKept(t, now)
 	for _, d := range batch {
 		p.endpoint.Open(d, &p.opened)

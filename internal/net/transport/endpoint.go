@@ -96,6 +96,9 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 	return e
 }
 
+// BeginTurn gives the reading of time.Now by which the node dates the packets that follow.
+func (e *Endpoint) BeginTurn(t time.Time) { e.turn = t }
+
 // Receive opens a datagram in place, and calls handle if it is a valid packet.
 func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire.Packet)) {
 	e.Open(d, &e.received)

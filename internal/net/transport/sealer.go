@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
@@ -9,6 +11,7 @@ import (
 type sealer struct {
 	out        Outbox
 	handshaker *handshaker
+	turn       time.Time // when the node dated the packets; zero if the driver does not say
 
 	// Reused, so that a datagram makes no garbage.
 	sending wire.Packet
@@ -21,10 +24,11 @@ func newSealer(out Outbox, h *handshaker) sealer {
 }
 
 func (s *sealer) send(k *keys, path datagram.Path, p *wire.Packet) {
+	held := s.held() // once, because a train is known by its one date
 	for i := range p.Datagrams() {
 		s.sending = p.Cut(i, 1)
 		s.encoded = s.sending.Append(s.encoded[:0])
-		s.sendEncoded(k, path, s.encoded, s.sending.Num)
+		s.sendEncoded(k, path, s.encoded, s.sending.Num, held)
 	}
 }
 
@@ -40,8 +44,17 @@ func (s *sealer) accept(lane *session, path datagram.Path, p *wire.Packet) {
 	}
 }
 
+// held returns how long the packets have been in the process since the node dated them. A datagram leaves with its date moved by
+// so much, or the other end would take a pause, or a wait for the processor, for a queue on the line.
+func (s *sealer) held() time.Duration {
+	if s.turn.IsZero() {
+		return 0
+	}
+	return time.Since(s.turn)
+}
+
 // sendEncoded queues one datagram. With keys it seals that, unless its number has been used.
-func (s *sealer) sendEncoded(k *keys, path datagram.Path, encoded []byte, number uint32) {
+func (s *sealer) sendEncoded(k *keys, path datagram.Path, encoded []byte, number uint32, held time.Duration) {
 	if k == nil {
 		copy(s.out.Queue(path, len(encoded)), encoded)
 		return
@@ -49,6 +62,7 @@ func (s *sealer) sendEncoded(k *keys, path datagram.Path, encoded []byte, number
 	if !k.claim(number) {
 		return
 	}
+	wire.Postdate(encoded, held)
 	header, body := encoded[:wire.HeaderSize], encoded[wire.HeaderSize:]
 	room := s.out.Queue(path, len(encoded)+wire.TagSize)
 	k.out.Seal(append(room[:0], header...), s.nonce.of(number), body, header)

@@ -58,6 +58,7 @@ type job struct {
 	path     datagram.Path
 	packet   wire.Packet
 	message  []byte
+	turn     time.Time
 }
 
 // Crowded reports whether the endpoint has enough lanes for workers.
@@ -79,7 +80,7 @@ func (ws *Workers) take(k *keys, accepted *session, path datagram.Path, p *wire.
 		b.messages = p.Append(b.messages)
 		message = b.messages[start:]
 	}
-	b.jobs = append(b.jobs, job{k, accepted, path, *p, message})
+	b.jobs = append(b.jobs, job{k, accepted, path, *p, message, ws.endpoint.turn})
 	if len(b.jobs) == batchPackets {
 		ws.handOver(w)
 	}
@@ -160,11 +161,13 @@ func (w *worker) run(out datagram.Outbox, h *handshaker) {
 	for b := range w.batches {
 		began := time.Now()
 		for i := range b.jobs {
-			switch j := &b.jobs[i]; {
+			j := &b.jobs[i]
+			s.turn = j.turn
+			switch {
 			case j.accepted != nil:
 				s.accept(j.accepted, j.path, &j.packet)
 			case j.message != nil:
-				s.sendEncoded(j.keys, j.path, j.message, j.packet.Num)
+				s.sendEncoded(j.keys, j.path, j.message, j.packet.Num, s.held())
 			default:
 				s.send(j.keys, j.path, &j.packet)
 			}

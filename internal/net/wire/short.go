@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
+	"time"
 
 	"umbra/internal/stream/chunk"
 )
@@ -27,6 +29,15 @@ func nearest(last uint32, low uint16, behind uint32) uint32 {
 // FullNumber returns a datagram's number, given the highest that has come and the bits that Header found.
 func FullNumber(highest uint32, low uint16) uint32 {
 	return nearest(max(highest, numbersBehind), low, numbersBehind)
+}
+
+// Postdate moves the sending time in the encoding of a packet that is about to be sealed.
+func Postdate(encoded []byte, by time.Duration) {
+	sent := encoded[HeaderSize:]
+	if encoded[0] == sealedControl {
+		sent = sent[1:] // after the kind
+	}
+	binary.BigEndian.PutUint16(sent, binary.BigEndian.Uint16(sent)+uint16(by.Microseconds()/SentStep))
 }
 
 // History is what the receiving end of a lane remembers, to complete the packets that Decode gives. The zero value is ready.
