@@ -128,6 +128,14 @@ func (l *Lane) NewestQueue() time.Duration {
 // Busy reports whether this end has lately been slow to read its datagrams. Their delay then says nothing of the path or the other end.
 func (l *Lane) Busy(now unit.Instant) bool { return now < l.busyUntil }
 
+// LineQueue is Queue, or zero while the delay may be this end's own.
+func (l *Lane) LineQueue(now unit.Instant) time.Duration {
+	if l.Busy(now) {
+		return 0
+	}
+	return l.Queue()
+}
+
 // Counts returns how many incoming datagrams have come and have been lost so far.
 func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.losses.lost }
 

@@ -224,7 +224,7 @@ func (d *Downstream) SendHeartbeats(now unit.Instant) {
 	d.auditor.round(now)
 	for _, ch := range d.Children.list {
 		demand := d.Subtree.demandFrom(ch)
-		news := slices.Max(demand[:]) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.Queue() > lane.StrainQueue)
+		news := slices.Max(demand[:]) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.LineQueue(now) > lane.StrainQueue)
 		if news || now.Sub(ch.told.at) >= tuning.HeartbeatEvery {
 			d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
 		}

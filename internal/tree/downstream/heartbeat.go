@@ -34,8 +34,9 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	p := &st.node.Position
 	m := &wire.Heartbeat{
 		Path: p.Path, Base: st.node.Store.Base(), Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
-		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue, Trial: st.children.trialOf(ch),
+		Prove: ch.audit.askedAt != 0, Queue: ch.link.LineQueue(now), Trial: st.children.trialOf(ch),
 	}
+	ch.link.Feedback(now) // the next heartbeat tells of the queue from here on
 	m.Quick = st.node.Small() && st.node.Uplink.Line() >= st.node.Full().Rate.Times(quickUplink)
 	if holder := st.children.predecessor(ch); holder != nil {
 		m.Sibling = holder.id().Tag()
