@@ -121,8 +121,7 @@ type OriginConfig struct {
 	StandIn chunk.StandIn
 	// Rate is the stream's declared rate, at most chunk.MaxRate.
 	Rate unit.Rate
-	// SmallRate is the small picture's rate, or zero if there is none. It gives a picture to viewers who must wait. Only the
-	// simulator sets it, until players can show that picture and the two trees share one ledger. See journal/small-picture.md.
+	// SmallRate is the small picture's rate, or zero if there is none. It gives a picture to viewers who must wait.
 	SmallRate unit.Rate
 	// Began is when the key was made, on the same clock.
 	Began unit.Instant
