@@ -1,0 +1,68 @@
+# The promises, listed and checked from outside
+
+## The problem
+
+Each feature's tests were written by whoever wrote the feature, and each tries that feature almost alone. No run had senders, two origins, both pictures,
+a building, servers, a gateway and the archive under faults together. So a model that wrote none of the code listed the promises from the brief, the README and
+the manual, before it read `docs/promises.md` or any code. It then recorded what clients of the real programs sent and got, and checked the record against the list.
+
+## The list
+
+| | umbra promises that | Stated in |
+| --- | --- | --- |
+| **Watching** | | |
+| W1 | A viewer plays only what the origin signed, and the full picture is the encoder's own, bit for bit. | README, players |
+| W2 | Chunk numbers rise strictly in each picture, also across a viewer's restart. A number and a run name one content for good. | README, http |
+| W3 | Each missing chunk is reported as a gap, before the chunk that follows it. | README, http |
+| W4 | An admitted viewer plays within 8 s of live, or says that it is behind. | README |
+| W5 | When room is short, joiners wait and are told so, and those who watch keep their stream. Nobody moves down to make room for a joiner. | README, small-picture |
+| W6 | A viewer recovers by itself, with no reload or restart. | watch |
+| W7 | A viewer says "ended" only after the operator has ended the show. | broadcast |
+| W8 | No peer sends more than its `--upload` or `--max-upload`. | commands, relay |
+| **The small picture** | | |
+| S1 | It is signed and ordered like the full one, shows the same programme, and is not archived. | small-picture |
+| S2 | A viewer that waits, has a slow line or saves data gets it, and moves up by itself when it can. | small-picture |
+| S3 | No change of picture shows a second twice. | small-picture, http |
+| S4 | A viewer that saves data takes only the small picture, and relays nothing. | watch |
+| S5 | If the origin's ffmpeg fails, the small picture is thinned, and ffmpeg is tried again. | small-picture |
+| **Buildings** | | |
+| B1 | Screens on one network share one copy of the stream. | school |
+| B2 | Any screen can close, also the first, and the rest lose nothing. | school |
+| B3 | No screen can alter the show for another. | school |
+| **Two origins and the chain of runs** | | |
+| C1 | The backup takes over in about a second, and no viewer plays a picture twice or goes back. Once they meet, exactly one origin acts. | backup, chain |
+| C2 | The replay and `export` have each second that was on air once, in order. Otherwise `export` names it. | chain |
+| C3 | Nothing that was made off air is played, or is in a replay, export, edition or list. | chain, send |
+| C4 | A segment has the same name and bytes on every gateway. Their numbers rise, and a gateway that is cut off answers 503. | relay, chain |
+| **Decisions** | | |
+| D1 | The later decision holds at both origins. An origin that was off, cut off or on an old disk undoes nothing. | backup |
+| D2 | Titles, announcements and markers reach viewers of both pictures. | direct, watch |
+| D3 | A control that is refused, stale or over 3 s late does nothing. | direct, http |
+| D4 | A cut takes effect at the next keyframe, and a telescope that stalls is replaced. | direct |
+| **`umbra send`** | | |
+| F1 | It exits with 0 only if every second is archived or not wanted, and deletes no other second. | send |
+| F2 | Every second of the chosen telescope reaches the archive, however long the line drops. | send, chain |
+| F3 | A drop of up to 4 s costs viewers no second. | send |
+| F4 | A crash loses only the last few frames. | send |
+| F5 | Only a holder of the telescope's key can send, and only to the link's origin. | send |
+| **The archive** | | |
+| A1 | "Archived" means that three keepers on different hosts, none the origin's, have it on disk. | README, keep |
+| A2 | It can then be fetched bit-exact while at most two of them are down, with no origin. | README |
+| A3 | Lost and damaged copies are replaced, and damaged ones are never served. | keep |
+| A4 | Each command exits with 0 only if it did all that was asked. | fetch, add-frames |
+| A5 | A list is complete for the times that it states, and a current list has everything. | fetch |
+| A6 | The version that was added last is the newest. | add-frames |
+| A7 | A confirmed withdrawal or revocation holds at both origins. | add-frames |
+| A8 | An edition never changes, and a closed archive takes nothing more. | editions, fetch |
+| A9 | A mirror deletes nothing on a list that is not current. | fetch |
+| A10 | A keeper stays within its pledge and its monthly cap, and retires only once others have its data. | keep |
+| **The console, the servers and the report** | | |
+| O1 | Each person is counted once: on the full picture, on the small one or with none. | event-day, protocol |
+| O2 | Both origins list every relay. One that is silent for 7 s is shown as gone, and the list outlasts a restart. | servers |
+| O3 | Only a server with the pass, or at an address in the link, is listed as the operator's. | servers |
+| O4 | The report never fills a hole with a guess, and says how much is unknown. It holds no address. | report |
+| O5 | The report is whole on either origin once the two have met, also after the loss of a disk. | report |
+| **Anywhere** | | |
+| X1 | Every control needs the token, and `/status` holds no secret. | http |
+| X2 | A signal ends a program with 0, and no fault of another peer crashes it. | commands |
+| X3 | Data that an earlier release stored opens whole, and a newer version is never overwritten. | commands, formats |
