@@ -66,3 +66,20 @@ the manual, before it read `docs/promises.md` or any code. It then recorded what
 | X1 | Every control needs the token, and `/status` holds no secret. | http |
 | X2 | A signal ends a program with 0, and no fault of another peer crashes it. | commands |
 | X3 | Data that an earlier release stored opens whole, and a newer version is never overwritten. | commands, formats |
+
+`docs/promises.md` had nothing on `umbra send`, the servers' list, the report or the counts, and little on buildings, gateways and the small picture. It has them now.
+
+## The method
+
+One run has about 40 real programs, each in a network namespace with a shaped upload: two origins, two senders, four relays of which two are gateways, six keepers,
+five screens behind one router, and viewers of both pictures. Stations add, withdraw and fetch files, and an operator cuts, marks, ends and reopens at either console.
+The stream has 1 Mbps. Each picture carries its number as a bar code, so the checker can name it by its bytes in the full picture, and by decoding in the small one.
+
+Faults last for two minutes, up to four at once. They are kills, pauses, restarts on old or empty disks, and cuts in one direction or both.
+One kind of run has too little room instead, and one fault at a time that should cost no viewer a picture.
+At the end both origins and two keepers are killed, and everything is exported and fetched.
+
+The checker reads only the record. A record that passed was spoiled in 24 ways, one at a time, and the checker named each.
+
+It does not check B3, D3, D4, F5, A9, A10 or X3, the closing of the archive, editions' contents, or the token. It has no browser, no lying peer, and no delay or loss on the lines.
+The recorder and the checker are not in the repository.
