@@ -86,3 +86,20 @@ Our first fix for the clock only refused to delete. That lost nothing, but left 
 With the clock set back, seconds from off air were archived, because the origin moved dates from the future to the present before it judged them. It now does that only when it signs.
 
 We did not make deletion wait for both origins in every case. A sender could then never finish once one of them had died.
+That was a mistake, as the next section shows.
+
+## Dates alone delete nothing
+
+Two ways to a wrong deletion were left. An origin could reopen the show while it reached nobody, and keepers then vouched for its silence.
+And a restart of both computers hid that the origin's clock had been set. The first lost all of a 2 s clip in TestASenderKeepsWhatAnOriginWantedThatReachedNobody, with exit 0.
+Looking for an invariant, we found two more by reasoning: a clock that is set before a tape first meets an origin, and one that is set and set back within one drop.
+
+| Design | Result |
+| --- | --- |
+| One more check of the clocks | Each check that we thought of left a case, since the sender cannot see what a clock did during a drop. |
+| Never delete what is not archived | A telescope in reserve fills 0.9 GB an hour, and a full disk then costs seconds that are wanted. |
+| Exit with 1 whenever an answer rests on dates | Every end or cut during a drop would be an error, though all clocks are right. |
+| **Delete only what the sender has witnessed, and keep a playable copy of the rest** | Chosen. The copies take no more disk than the drops did. |
+
+To witness is to have heard "not on air" from the origin that acts while the second was made, by the sender's own steady clock.
+The checks of the clocks now decide only the exit code. And only the other origin can vouch for its own silence. If it stays away, the sender ends after 15 s with exit 1.

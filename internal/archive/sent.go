@@ -13,6 +13,7 @@ type SentSeconds interface {
 	HadPicture(at unit.Instant) bool
 	ReachesQuorum() bool
 	UnreadFor() time.Duration
+	HasHadTwoOrigins() bool
 	Closed() bool
 }
 

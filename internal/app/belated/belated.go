@@ -1,7 +1,7 @@
 // Package belated is an origin's way into the archive for a sender's seconds that viewers did not get.
 //
-// A sender deletes a second that is unwanted, and it cannot be taken again. So that answer waits until
-// the origin is sure to have all decisions from that time.
+// A sender never offers an unwanted second again. So that answer waits until the origin has all decisions from that time,
+// and only the other origin can say that it has made no more.
 package belated
 
 import (
@@ -97,6 +97,7 @@ func (a Archive) judge(use func(judge)) {
 	}
 	// These may wait for the disk, and the stream must not.
 	j := judge{archive: seconds, readAt: readAt, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
+	j.paired = seconds.HasHadTwoOrigins()
 	var logged []decision.Decision
 	for _, s := range log.Settings {
 		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind {
@@ -123,6 +124,8 @@ type judge struct {
 	readAt time.Time
 	// These say how the archive is.
 	closed, recovering, hearsKeepers bool
+	// paired says that the archive has had two origins.
+	paired bool
 }
 
 func (j judge) start(s sent.Second) slicer.Start {
@@ -139,8 +142,8 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	switch {
 	case wanted && !j.closed:
 		return sent.Wanted
-	case !wanted && known && j.isSureOf(start.Made.Add(s.Span)):
-		return sent.Unwanted
+	case !wanted && known && !j.isChosenInFuture(s.Telescope):
+		return j.refusal(start.Made.Add(s.Span))
 	}
 	return sent.Unknown
 }
@@ -151,11 +154,23 @@ func (j judge) wasChosen(s sent.Second, made unit.Instant) bool {
 	return standing == director.Chosen || standing == director.InReserve && !j.archive.HadPicture(made)
 }
 
-// isSureOf reports whether the origin has all decisions up to some time, from the other origin or else from keepers.
-func (j judge) isSureOf(at unit.Instant) bool {
-	age := j.node.Date(j.local).Sub(at)
-	if age < settledAfter || j.recovering {
-		return false
+// isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.
+func (j judge) isChosenInFuture(telescope string) bool {
+	return j.choices.StandingOf(telescope, unit.Never) > j.choices.StandingOf(telescope, j.node.Date(j.local))
+}
+
+// refusal returns the fate of a second that ends at some time, and that the decisions which this origin has do not want.
+func (j judge) refusal(at unit.Instant) sent.Fate {
+	age, agreedAt := j.node.Date(j.local).Sub(at), j.node.DecisionsKnownUntil()
+	switch {
+	case age < settledAfter || j.recovering:
+		return sent.Unknown
+	case agreedAt >= at:
+		return sent.Unwanted
+	case j.paired || agreedAt != 0:
+		return sent.Unconfirmed
+	case age-time.Since(j.readAt) >= toldWithin && j.hearsKeepers:
+		return sent.Unwanted // the link has several addresses, and keepers know of no second origin
 	}
-	return j.node.DecisionsKnownUntil() >= at || age-time.Since(j.readAt) >= toldWithin && j.hearsKeepers
+	return sent.Unknown
 }

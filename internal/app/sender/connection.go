@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/wait"
@@ -45,6 +46,7 @@ type connection struct {
 	best        reading // the one of them with the shortest round trip
 	unconfirmed []sentStep
 	strands     []*strand
+	witness     witness
 }
 
 // reading compares the origin's clock with the tape's. It is wrong by at most half of its round trip.
@@ -117,6 +119,7 @@ func (c *connection) hear(pong uplink.Pong) {
 	roundTrip := c.now().Sub(pong.Asked)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.witness.hear(c.now(), pong, c.silent())
 	if c.silent() {
 		c.steadySince = time.Now()
 	}
@@ -167,7 +170,9 @@ func (c *connection) compareClocks() {
 	c.mu.Lock()
 	best, lead := c.best, c.pong.Lead
 	c.mu.Unlock()
-	c.spool.SetAhead(best.ahead+lead, best.roundTrip/2)
+	c.spool.Compare(spool.Comparison{
+		Ahead: best.ahead + lead, Margin: best.roundTrip / 2, Process: c.welcome.Process, Started: c.welcome.Pong.Asked.Add(-c.welcome.Running),
+	})
 }
 
 // lag returns how long the live stream has been waiting for the line, beyond what its confirmation takes anyway.

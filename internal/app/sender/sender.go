@@ -11,6 +11,7 @@
 //	strands.go       the QUIC connections that it consists of
 //	live.go          what it sends for viewers
 //	settle.go        what it asks and sends for the archive
+//	witness.go       when it has itself seen that its telescope was not on air
 //	status.go        what the user is told
 //	uplink/          the messages, and receiver/ the origin's end
 package sender
@@ -108,7 +109,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
 	err = s.run(ctx)
-	return errors.Join(err, s.verdict(s.spool.Close()))
+	held := s.spool.Close()
+	if held.LeftOut > 0 {
+		cfg.Log.Info("some video was not wanted by its dates, and a copy stays until you delete it", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
+	}
+	return errors.Join(err, s.verdict(held))
 }
 
 func (s *sender) boot() spool.Boot {
@@ -158,9 +163,10 @@ func (s *sender) run(ctx context.Context) error {
 	return s.awaitEnd(ctx, recorded)
 }
 
-// awaitEnd waits for the recording to end, and then for the spool to empty. After an error or a signal it waits only while that makes progress.
+// awaitEnd waits for the recording to end, and then for the spool to empty. It waits only while that makes progress
+// after an error or a signal, or if all that is left needs an origin which may be gone for good.
 func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure error) {
-	var owed int
+	var held spool.Status
 	var progressAt time.Time
 	for began := time.Now(); ; {
 		select {
@@ -172,13 +178,13 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 		if refusal := s.origins.refusedByAll(); refusal != nil && (recorded == nil || time.Since(began) < startTime) {
 			return errors.Join(failure, refusal)
 		}
-		last := owed
-		owed = s.spool.Status().Seconds
-		if owed < last {
+		last := held
+		held = s.spool.Status()
+		if held.Seconds < last.Seconds || held.Unconfirmed > last.Unconfirmed {
 			progressAt = time.Now()
 		}
-		hurried := failure != nil || ctx.Err() != nil
-		if recorded == nil && (owed == 0 || hurried && time.Since(progressAt) > stopPatience) {
+		hurried := failure != nil || ctx.Err() != nil || held.Unconfirmed == held.Seconds
+		if recorded == nil && (held.Seconds == 0 || hurried && time.Since(progressAt) > stopPatience) {
 			return failure
 		}
 	}

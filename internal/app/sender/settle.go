@@ -28,7 +28,7 @@ const (
 	longestYield = 300 * time.Millisecond
 )
 
-// settle asks the origin what has become of the seconds in the spool, for as long as that origin acts. It deletes or sends each as it is told.
+// settle asks the origin what has become of the seconds in the spool, for as long as that origin acts. It sends those that are wanted.
 func (c *connection) settle() error {
 	for turn := 0; c.ctx.Err() == nil; {
 		if !c.state().Acting {
@@ -68,7 +68,7 @@ func (c *connection) choose(turn, owed int) (chosen []spool.Second) {
 	return chosen
 }
 
-// ask deletes those of the seconds that are settled, and returns those that are wanted.
+// ask gives the spool the fate of each second, and returns those that are wanted.
 func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 	if len(seconds) == 0 {
 		return nil, nil
@@ -87,11 +87,12 @@ func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 	split := slices.ContainsFunc(c.others(), func(other *connection) bool { return other.state().Acting })
 	for i, fate := range fates {
 		switch {
-		case fate == sent.Archived || fate == sent.Unwanted && !split:
-			c.spool.Settle(seconds[i].ID, fate)
+		case fate == sent.Unwanted && split:
+			fate = sent.Unconfirmed
 		case fate == sent.Wanted:
 			wanted = append(wanted, seconds[i].ID)
 		}
+		c.spool.Settle(seconds[i].ID, fate, c.sawOffAir(seconds[i]))
 	}
 	return wanted, nil
 }

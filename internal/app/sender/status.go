@@ -137,8 +137,12 @@ func (s *sender) verdict(held spool.Status) error {
 	if s.unrecorded > 0 {
 		all = append(all, fmt.Errorf("at least %.1f s of the encoder's video was never recorded: its packets were lost, or it was ahead of real time at the stop", s.unrecorded.Seconds()))
 	}
-	if held.Seconds > 0 {
-		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", held.Seconds, s.cfg.Data))
+	if held.Unconfirmed > 0 {
+		all = append(all, fmt.Errorf("%d s of video is not wanted by one origin, but the other may have had it on air: run 'umbra send' again once the two have met, "+
+			"or delete %s if that one is gone for good and nothing else is owed", held.Unconfirmed, filepath.Join(s.cfg.Data, spool.Folder)))
+	}
+	if owed := held.Seconds - held.Unconfirmed; owed > 0 {
+		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", owed, s.cfg.Data))
 	}
 	if len(held.Aside) > 0 {
 		all = append(all, errors.New(s.whyAside(held)))

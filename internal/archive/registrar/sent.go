@@ -144,6 +144,9 @@ func (r *Registrar) ReachesQuorum() bool {
 	return areQuorum(placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != r.Machine }))
 }
 
+// HasHadTwoOrigins reports whether this origin or its keepers know of a second one.
+func (r *Registrar) HasHadTwoOrigins() bool { return r.checkpointer.isPaired() }
+
 // UnreadFor returns how long ago the catalogue last had all that either origin had archived. That grows in a split with keepers on both sides.
 func (r *Registrar) UnreadFor() time.Duration {
 	c := r.checkpointer

@@ -48,6 +48,8 @@ const (
 	Archived
 	// Unwanted says that it was made off air, or while the operator had chosen another telescope.
 	Unwanted
+	// Unconfirmed says that this origin does not want it, and lacks the other origin's decisions from that time.
+	Unconfirmed
 )
 
 // Archive is an origin's way into the archive for seconds that viewers did not get. It is safe for concurrent use.

@@ -87,7 +87,7 @@ func (c *connection) pong(asked unit.Instant) uplink.Pong {
 }
 
 func (c *connection) answerPings(control io.ReadWriter) error {
-	var answer any = uplink.Welcome{Process: c.process, Connection: c.id, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
+	var answer any = uplink.Welcome{Process: c.process, Running: time.Since(c.started), Connection: c.id, Telescope: c.pass.Telescope(), Pong: c.pong(0)}
 	for {
 		if err := uplink.Write(control, answer); err != nil {
 			return err

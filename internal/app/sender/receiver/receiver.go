@@ -37,6 +37,7 @@ type Config struct {
 type Receiver struct {
 	cfg     Config
 	process uint64
+	started time.Time
 	life    context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -50,7 +51,7 @@ type Receiver struct {
 
 // New returns a Receiver with no senders.
 func New(cfg Config) *Receiver {
-	r := &Receiver{cfg: cfg, process: rand.Uint64(), feeds: map[feedKey]*feed{}, senders: map[string]heard{}}
+	r := &Receiver{cfg: cfg, process: rand.Uint64(), started: time.Now(), feeds: map[feedKey]*feed{}, senders: map[string]heard{}}
 	r.life, r.stop = context.WithCancel(context.Background())
 	return r
 }

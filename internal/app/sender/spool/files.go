@@ -41,6 +41,15 @@ func tapeFolder(tape uint64) string { return fmt.Sprintf("%s/%016x", Folder, tap
 func noteFile(tape uint64) string   { return tapeFolder(tape) + "/" + noteName }
 func secondFile(id sent.ID) string  { return fmt.Sprintf("%s/%010d", tapeFolder(id.Tape), id.Number) }
 
+func makeFolders(fsys disk.FS, names ...string) error {
+	for _, name := range names {
+		if _, err := disk.Folder(fsys, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // header is what a second's chunk does not say.
 type header struct {
 	Made unit.Instant  `cbor:"1,keyasint"`
@@ -62,6 +71,10 @@ type note struct {
 	ResetAfter uint32 `cbor:"6,keyasint"`
 	// FormerAhead takes the place of Ahead up to that second.
 	FormerAhead time.Duration `cbor:"7,keyasint"`
+	// CheckedFrom is when the first origin that it met had started, on the tape's clock. Before that the broadcast may have had another time.
+	CheckedFrom unit.Instant `cbor:"8,keyasint"`
+	// CheckedBy is the last origin's process whose time was compared with the tape's clock.
+	CheckedBy uint64 `cbor:"9,keyasint"`
 }
 
 func checksum(length, value []byte) uint32 {

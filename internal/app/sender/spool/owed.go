@@ -100,20 +100,3 @@ func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
 	}
 	return c.Second, file.chunk
 }
-
-// Settle deletes a second that is sent.Archived or sent.Unwanted. An origin finds the latter from the date and the telescope, so if either is a guess, the second is only set aside.
-func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.find(id)
-	if c == nil || !c.described {
-		return
-	}
-	s.settled++
-	doubt := s.doubtAbout(c)
-	if fate == sent.Archived || doubt == "" {
-		s.remove(c)
-		return
-	}
-	c.tape.aside, s.owed, s.bytes = doubt, without(s.owed, c), s.bytes-c.size
-}

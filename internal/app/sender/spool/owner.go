@@ -44,7 +44,7 @@ type Reason string
 // The reasons.
 const (
 	Foreign Reason = "is for another broadcast or telescope: send it with its own link and key, or delete it"
-	Undated Reason = "is not wanted by its dates, but a clock has been set since, or was never checked: delete it if it was not part of the show"
+	Undated Reason = "is not wanted by its dates, but a clock may have been set: watch its copy in " + LeftOutFolder + ", and delete both if it was not part of the show"
 	Adopted Reason = "is not wanted from this telescope, but was recorded with another link or key: send it with those, or delete it"
 )
 
@@ -67,9 +67,17 @@ func (s *Spool) Claim(owner Owner) {
 	s.writer.wake()
 }
 
-// SetAhead notes how far the broadcast's time is ahead of the own tape's clock, give or take a margin. A later start then dates the seconds
-// of this boot rightly, even if the computer has lost its time with its power.
-func (s *Spool) SetAhead(ofOwn, margin time.Duration) {
+// Comparison is one of the own tape's clock with the broadcast's time at an origin.
+type Comparison struct {
+	// Ahead is how far that time is ahead, give or take Margin.
+	Ahead, Margin time.Duration
+	// Process names that start of the origin, and Started is its date on the tape's clock.
+	Process uint64
+	Started unit.Instant
+}
+
+// Compare notes a comparison. A later start then dates the seconds of this boot rightly, even if the computer has lost its time with its power.
+func (s *Spool) Compare(with Comparison) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	boot := s.own.note.Boot
@@ -78,11 +86,15 @@ func (s *Spool) SetAhead(ofOwn, margin time.Duration) {
 		if t != s.own && (boot.ID == "" || n.Boot.ID != boot.ID || !s.isOurs(t)) {
 			continue
 		}
-		ahead := ofOwn + boot.At.Sub(n.Boot.At)
+		ahead := with.Ahead + boot.At.Sub(n.Boot.At)
 		change := (*cmp.Or(n.Ahead, &ahead) - ahead).Abs()
-		if change > mostDrift+margin {
+		if change > mostDrift+with.Margin {
 			n.ResetAfter, n.FormerAhead = t.last, *n.Ahead
 		}
+		if n.Ahead == nil {
+			n.CheckedFrom = with.Started.Add(n.Boot.At.Sub(boot.At))
+		}
+		n.CheckedBy = with.Process
 		if n.Ahead == nil || t == s.own && change > leastClockChange {
 			n.Ahead = &ahead
 		}
@@ -93,17 +105,6 @@ func (s *Spool) SetAhead(ofOwn, margin time.Duration) {
 // isOurs reports whether a tape is known to be for this sender's broadcast and telescope. The caller holds mu.
 func (s *Spool) isOurs(t *tape) bool {
 	return t.aside != Foreign && (t.note.Owner != nil || t.note.Given == s.cfg.Given)
-}
-
-// doubtAbout returns why an origin may have misjudged a second, or nothing. The caller holds mu.
-func (s *Spool) doubtAbout(c *second) Reason {
-	switch t := c.tape; {
-	case !s.isOurs(t):
-		return Adopted
-	case t != s.own && t.note.Ahead == nil || c.Number <= t.note.ResetAfter:
-		return Undated
-	}
-	return ""
 }
 
 // Ahead returns how far the broadcast's time was ahead of a second's clock, given how far it is ahead of the own tape's.

@@ -1,6 +1,6 @@
 // Package spool keeps a sender's seconds until the archive has answered for them.
 //
-// A second leaves the spool in one of two ways: Settle names it, or it is counted in Lost. What the disk does not take
+// A second leaves the spool in one of two ways: Settle lets it go, or it is counted in Lost. What the disk does not take
 // waits in memory, so a disk that is full or hangs costs nothing while the line works.
 package spool
 
@@ -50,6 +50,7 @@ type Spool struct {
 	trouble error // the disk's, until it has saved a second again
 	pulses  int   // counts the calls of KeepAlive
 	settled int
+	leftOut int
 	grown   chan struct{}
 	grewAt  time.Time
 }
@@ -70,6 +71,8 @@ type second struct {
 	// described says that Second is filled in. That of an open second is not, nor that of a file which has not been read.
 	described bool
 	gone      bool // it has been settled or lost
+	// unconfirmed says that its last fate was sent.Unconfirmed.
+	unconfirmed bool
 
 	// These are for the own tape.
 	start    ingest.Start
@@ -154,6 +157,10 @@ type Status struct {
 	Lost    Loss
 	// Settled counts the seconds that have been archived or were not wanted.
 	Settled int
+	// LeftOut counts those of them that were copied to LeftOutFolder.
+	LeftOut int
+	// Unconfirmed counts the owed seconds that wait only for the other origin's word.
+	Unconfirmed int
 	// GrewAt is when the encoder last gave something.
 	GrewAt time.Time
 	// Trouble is the disk's last error, if it has saved no second since.
@@ -165,7 +172,12 @@ type Status struct {
 func (s *Spool) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := Status{Seconds: len(s.owed), Bytes: s.bytes, Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, GrewAt: s.grewAt, Trouble: s.trouble}
+	status := Status{Seconds: len(s.owed), Bytes: s.bytes, Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, GrewAt: s.grewAt, Trouble: s.trouble}
+	for _, c := range s.owed {
+		if c.unconfirmed {
+			status.Unconfirmed++
+		}
+	}
 	for _, t := range s.tapes {
 		if t.aside != "" {
 			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), t.aside})

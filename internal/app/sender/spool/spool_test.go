@@ -83,7 +83,7 @@ func expect(t *testing.T, s *Spool, want string) {
 
 func settleAll(s *Spool, fate sent.Fate) {
 	for _, second := range s.Owed(0, 100) {
-		s.Settle(second.ID, fate)
+		s.Settle(second.ID, fate, false)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
 		fsys := fakedisk.New()
 		s := open(t, fsys.Mount())
 		record(s, 3)
-		s.Settle(sent.ID{Tape: s.Tape(), Number: 2}, sent.Unwanted)
+		s.Settle(sent.ID{Tape: s.Tape(), Number: 2}, sent.Unwanted, true)
 		begin(s, 3)
 		expect(t, s, "[1:3 3:3] lost 0")
 		synctest.Wait()
@@ -217,7 +217,7 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		s := open(t, fsys)
 		old := s.Tape()
 		s.Claim(Owner{"eclipse", "east"})
-		s.SetAhead(time.Hour, 0)
+		s.Compare(Comparison{Ahead: time.Hour})
 		record(s, 1)
 
 		fsys = fsys.PowerLoss(nil)
@@ -231,7 +231,7 @@ func TestATapeKeepsItsOwnerAndItsClock(t *testing.T) {
 		s = open(t, fsys)
 		s.Claim(Owner{"eclipse", "east"})
 		expect(t, s, "[1:3] lost 0")
-		s.SetAhead(time.Minute, 0)
+		s.Compare(Comparison{Ahead: time.Minute})
 		if got := s.Ahead(sent.ID{Tape: old, Number: 1}, time.Minute); got != time.Hour {
 			t.Errorf("the broadcast is %v ahead of the old tape", got)
 		}
@@ -250,7 +250,7 @@ func TestOnlyASecondWithASureDateIsDeletedAsUnwanted(t *testing.T) {
 		earlierBoot, sameBoot := recordOffline("a"), recordOffline("b")
 
 		s := openIn(t, fsys, Boot{"b", unit.Instant(time.Hour)}) // the time has been set
-		s.SetAhead(time.Second, 0)
+		s.Compare(Comparison{Ahead: time.Second})
 		if got := s.Ahead(sameBoot, time.Second); got != time.Hour+time.Second {
 			t.Errorf("the origin is %v ahead of this boot's other tape", got)
 		}
@@ -272,7 +272,7 @@ func TestAnotherTelescopesKeyDeletesNothingOfATapeThatHasMetNoOrigin(t *testing.
 
 		s = openWith(t, fsys, boot, "west's key")
 		s.Claim(Owner{"rehearsal", "west"})
-		s.SetAhead(time.Hour, 0)
+		s.Compare(Comparison{Ahead: time.Hour})
 		settleAll(s, sent.Unwanted)
 		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Adopted}}) {
 			t.Errorf("it sets aside %q", got)
@@ -280,7 +280,7 @@ func TestAnotherTelescopesKeyDeletesNothingOfATapeThatHasMetNoOrigin(t *testing.
 
 		s = openWith(t, fsys, boot, "east's key")
 		s.Claim(Owner{"eclipse", "east"})
-		s.SetAhead(time.Second, 0)
+		s.Compare(Comparison{Ahead: time.Second})
 		expect(t, s, "[1:3 2:3] lost 0")
 		settleAll(s, sent.Unwanted)
 		if got := s.Close(); got.Seconds != 0 || got.Aside != nil {
@@ -295,15 +295,15 @@ func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *test
 			synctest.Test(t, func(t *testing.T) {
 				fsys, boot := fakedisk.New(), Boot{ID: "a"}
 				s := openIn(t, fsys, boot)
-				s.SetAhead(0, 0)
+				s.Compare(Comparison{Ahead: 0})
 				record(s, 2)
 				if restarts {
 					s.Close()
 					s = openIn(t, fsys, boot)
 				}
-				s.SetAhead(change, 0)
+				s.Compare(Comparison{Ahead: change})
 				record(s, 1)
-				s.SetAhead(change, 0)
+				s.Compare(Comparison{Ahead: change})
 				owed := s.Owed(0, 3)
 				if before, after := s.Ahead(owed[1].ID, change), s.Ahead(owed[2].ID, change); before.Abs() > mostDrift || after != change {
 					t.Errorf("the seconds around a change of %v are moved by %v and %v", change, before, after)

@@ -172,10 +172,8 @@ func (w *writer) pass() {
 
 func (w *writer) writeAll(unsaved []*second) error {
 	if !w.hasHome {
-		for _, folder := range []string{Folder, tapeFolder(w.own.id)} {
-			if _, err := disk.Folder(w.cfg.FS, folder); err != nil {
-				return err
-			}
+		if err := makeFolders(w.cfg.FS, Folder, tapeFolder(w.own.id)); err != nil {
+			return err
 		}
 		w.hasHome = true
 		w.writeNotes() // while there is room

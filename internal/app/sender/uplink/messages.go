@@ -39,6 +39,8 @@ type Hello struct {
 type Welcome struct {
 	// Process is drawn at the origin's start. It shows when two addresses lead to one origin.
 	Process uint64
+	// Running is how long ago that start was.
+	Running time.Duration
 	// Connection is never zero.
 	Connection uint64
 	Telescope  string
