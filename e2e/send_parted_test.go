@@ -22,7 +22,7 @@ func TestASenderKeepsWhatAnOriginWantedThatReachedNobody(t *testing.T) {
 		return startNode(t, umbra(t, "send", first.Link, "--key", first.RTMPURL, "--json", "--data", folder, "--rtmp", rtmp))
 	}
 	site := send(anyPort)
-	backup.waitActing(false)
+	eventually(t, "the origins to meet", func() bool { return first.pair().KnowsArchive })
 	first.waitForThreeKeepers()
 	awaitSender(site.process, sender.NoEncoder)
 	first.control("end", "", 204)
