@@ -80,3 +80,23 @@ The sum now goes by the second's number, and none of 1,400 fresh schedules had t
 
 Ten of them still showed a wrong number for one picture, for up to 5 s. Two runs with too high a count were read, and in both many viewers were changing picture.
 Viewers count themselves at slightly different moments of a second, which may explain those. The low counts were not traced.
+
+## Wrong counts that remain
+
+At 884df82a, 10 of 1,000 schedules of `random --lines` had a wrong count. Four were read second by second, and so was `big-server-lost`. None of these is mended.
+
+| Run | What the origin had received |
+| --- | --- |
+| 910180 | It took the queue from one second and the admitted from the next. Those who had left the queue counted twice, and hid others whose counts were lost. |
+| 910355 | Relays changed address while the audience was doubling. People who have never been counted are not unheard. |
+| 910322 | Counts took up to 3 s through the small tree, while the audience grew. |
+| 910287 | It had 11 on the small picture, where at most 9 were at once. Joiners were passing through that picture, and probably counted themselves at different moments. |
+| `big-server-lost` | It had a queue of 210 for a second in which at least 340 waited, and only about 200 had counted themselves as queued. A joiner's small node counts nobody while it says "joining". |
+
+Three changes were built, and none was kept.
+
+| Change | Result |
+| --- | --- |
+| If the figures add up to more than any second has counted, all come from the fullest second. | Wrong figures in 300 schedules rose from 3 to 21, nearly all too low. The fullest second is probably often the oldest, and so too old. |
+| A viewer with no parent gives its counts to its server every 2 s, and does not hold them for 8 s. | The wrong reading in `big-server-lost` stayed the same. That hold had been blamed for it, which was a wrong guess: no viewer in the trace was holding yet. |
+| A small node that is joining counts its person as queued once the person has waited 2.5 s. | Wrong readings in a shortened `big-server-lost` rose from 1 to 8. The first picture's p99 fell from 17 s to 14 s in that one run, for a reason that is not known. |

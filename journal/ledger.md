@@ -181,3 +181,14 @@ The code was to shrink, and that is missed too. These are lines, struct fields a
 | `tuning` | 705, 12, 271 | 917, 18, 340 |
 | `ledger` | | 750, 45, 27 |
 | All of `internal/tree` | 12,027, 881, 89 | 20,788, 1,426, 242 |
+
+### What is still missed, and why
+
+| Goal | Figure | Cause, as far as it is known | Tried | Expected failure |
+| --- | --- | --- | --- | --- |
+| No `lost-to-joiner` | 21 of 1,000 seeds from 910,001 at 884df82a. 10 of 600 at 0b1b3777, half each from 920,001 and 930,001. | [Four causes](#both-pictures-on-a-narrow-line). In 10 of the 21, a viewer of the small picture went on losing seconds while a joiner got in. Those were not traced, and are the place to begin. | The rules above. Letting a displaced viewer ask for the small picture as an orphan was not tried. | TestNoViewerOnAPoorLineLosesToAJoiner, TestNoViewerInACrowdLosesToAJoiner |
+| No `sent-away` | 2 and 3 of the same seeds | In two, the child's search missed a free slot. In three, the relay still had its slots and the check saw no reason for the eviction. None was traced. | [Three earlier causes](#evictions-beside-a-free-slot) were mended. | TestNoChildIsSentAwayBesideAFreeSlot |
+| No `relay-overbooked` | It was the first violation in none of those 1,600. Schedule 900176 has it on 4 of 16 network seeds. | Not traced. Both known schedules have it at the origin, by one child. | Nothing since the ledger | TestTheOriginIsNotOverbookedBesideTheSmallPicture |
+| 1,000 starved processes are live within 15 s | Not measured at that size. 400 needed 38 s on a busy machine, and 180 needed 2.7 s. | A crowd with no processor time to spare cannot catch up. | [Four changes](upload-budget.md#overload-that-fed-itself) | None at that size, which needs 20 idle cores |
+| Nothing gets worse | Room used is 0.75, and was 0.82. Plain schedule 87 recovers late on 3 of 16 network seeds at 0b1b3777. | The figure leaves out the small picture's upload. In 87, [joiners seem to be held for late viewers](late-recovery.md). | Holding them only while room is tight was not tried. | TestEveryoneIsBackSoonAfterASmallOriginWasThrottled |
+| Less code | The four packages have 5,947 lines at 0b1b3777, and had 4,139. | Who may have room is still policy, and the small picture added rules. | [The rules that went](#size) | TestTheRulesForSlotsAreShorterWithTheLedger |
