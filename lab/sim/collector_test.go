@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime"
 	"runtime/debug"
 	"testing"
 )
@@ -19,4 +20,5 @@ func TestTheRunCollectsBeforeGoWould(t *testing.T) {
 		heap[i%len(heap)] = make([]byte, piece)
 		garbage.collectIfDue()
 	}
+	runtime.KeepAlive(heap) // nothing reads it, so the compiler would otherwise keep none of it
 }
