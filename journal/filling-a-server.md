@@ -72,14 +72,41 @@ I had expected huge pages to gain far more. They and the SRTP were meant for 15,
   Two measurements side by side still spoiled each other when the stand-ins ran out of cores.
 - **Keeping a server's list of children for a second** saved copying megabytes, and blinded the simulator's checks of slots. It was taken out again, and the list's entries were made smaller.
 
+## A starved relay took its own delay for a full line
+
+Once, on the busy machine, a relay with 1,400 small children and a pause of 2 s ended with 3 Mbps of its declared 10 Gbps, and its children stopped playing. Four more runs did not repeat that.
+
+Reading the code showed a way there. A datagram bore the time at which its turn began, however long it then waited for a worker or for the processor. The children and the parent
+all saw a queue, which is just how a full uplink looks. Each cut may take three quarters, down to 1.27 times the stream's rate. TestOnlyDelayOnTheLineCutsTheUpload plays that
+with one child and a simulated clock. It ended at 2.54 Mbps, which matches what was seen.
+
+A datagram is now dated when it is sealed (faffde36). The test then keeps all 10 Gbps, and the same delay on the line still cuts. A parent that is slow to read also reports no queue to its children (61dd6fc5).
+Forbidding cuts while the process is late was rejected on paper, because a computer that is always late would then never notice a full line.
+A pause between sealing and sending still misdates one batch. No real relay has been starved since the change, and its cost of one reading of the clock for each train was not timed.
+
+## The small picture's lag
+
+The goal of 1.3 s is missed. The guess was that ffmpeg or the muxer holds the last slice for 0.6 s, but the benchmark runs neither. A small chunk exists only once the full one is whole,
+at 1.0 s, and `slicer.Mirror` then signs it at 1.5 times its rate. A real origin's ffmpeg adds about 0.4 s more, as the simulator does.
+
+These are seeds 1 to 3 of `crowd-small --scale 0.3` at 0b1b3777. The lag is that of every fifth small chunk at every viewer, from a line of logging that was added for the trial.
+
+| `mirrorPace` | Lag p50, s | Lag p99, s | Dark seconds, of about 204,000 | Runs with `lost-to-joiner` |
+| --- | --- | --- | --- | --- |
+| **1.5** | 2.62 / 2.59 / 2.61 | 4.52 / 4.40 / 4.54 | 0 / 32 / 141 | 1 |
+| 2.5 | 2.46 / 2.40 / 2.44 | 4.23 / 4.24 / 4.18 | 1 / 97 / 11 | 0 |
+| 4 | 2.39 / 2.38 / 2.45 | 4.16 / 4.27 / 4.38 | 5 / 35 / 179 | 1 |
+
+A pace of 2.5 gains about 0.2 s, and three seeds show no cost. It has not been through the fault schedules, so the pace is unchanged.
+No pace meets the goal for 15,000 children, because a line of 10 Gbps needs 0.55 s for their 5.5 Gbit. The small picture would have to be encoded and signed while its second is still arriving.
+
 ## What is left
 
 - A rush is admitted more slowly than it can connect. 2,800 small children that came within two seconds took 10.3 to 11.3 s until the last played, and lost nothing. The cause was not traced.
 - Data channels have become a third dearer. 500 of them took 0.88 / 0.88 / 0.87 cores at 74a5f37b, and 0.68 / 0.65 / 0.65 at 2801a211. The stand-ins' own cost rose as much.
   Since ace91c6b, a full datagram on a data channel goes as two packets on IPv4 too, so that it fits a line with an MTU of 1,280. With ten children, and so no workers,
   23,803 packets arrived in 4 s, against 13,359 at 2801a211. That is the likely cause, but it was not timed by itself. A lane that has carried larger packets would not need the split.
-- Once, on the busy machine, a relay with 1,400 small children, 100 callers a second and a pause of 2 s ended with 3 Mbps of its declared 10 Gbps, and its children had stopped playing.
-  Only cuts for congestion go so low, so it may have taken a lack of processor for a full line. Four more runs, three of them at a lowered priority, did not repeat that.
+  A trial sent an SCTP heartbeat of the whole size, and stopped splitting once that was answered. It worked with pion's SCTP, but was neither tried in a browser nor timed, so it is not in the product.
 - A browser that gets RTP and answers on a data channel was not measured.
 - Everything was measured on loopback. No real network card has been tried.
 - In a run before 9f253c64, on a host that withheld 76 core-seconds in 41 s, 7,323 small children lost 11% of their chunks. The stand-ins were short of processor too, so the relay's part in that is not known.
