@@ -74,6 +74,30 @@ These have 300 to 1,300 viewers, and a third of their servers vanish. They were 
 The ranges are over two or three versions of the forecast. Expecting a rush without upload to last a minute gained no more than chance does here.
 Those who come first take the open hosts' full slots, and no forecast knows how many will follow.
 
+## Where the room lies idle
+
+`crowd` loses 0.636 of its seconds, and its limit is 0.63. Why the loss grows with the crowd is not known.
+These are single runs on seed 1 near 884df82a, with the servers' upload divided among six servers. None of the changes was kept.
+
+| Scale | Change | Lost | Dark seconds | First picture p99 |
+| --- | --- | --- | --- | --- |
+| 0.04 | None | 0.606 | 1 | 5.15 |
+| | `LeastRemainder=1` | 0.607 | 1 | 5.31 |
+| | `SmallSpare=0.05` | 0.603 | 130 | 6.28 |
+| | `StrictSpare=0.12,StrictAhead=8s` | 0.604 | 1,033 | 9.81 |
+| | `SafeCost=1.11` | 0.601 | 15 | 5.71 |
+| 0.12 | None | 0.616 | 15 | 4.91 |
+| | `SmallSpare=0.05` | 0.611 | 55 | 5.40 |
+| | That and `LeastRemainder=1` | 0.613 | 36 | 5.32 |
+
+No setting gains over about 0.005, and each delays first pictures.
+
+A patch that was not committed summed up every peer's slots. This is second 180 at scale 0.04.
+
+- Behind symmetric NATs, 234 of 251 full slots are unused. 121 of those 132 relays have no full picture themselves.
+- Behind ordinary NATs, 212 of 2,337 full slots and 715 of 3,865 small ones are unused.
+- At open viewers, 572 of 1,342 small slots are unused.
+
 ## Wrong guesses
 
 - Relays cut their upload figures 1,200 times in a run. The guess was that filling the remainder leaves no margin. In fact the small node's datagrams bypassed the shared pacer, and mending that left 65.
