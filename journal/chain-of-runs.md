@@ -84,12 +84,20 @@ Fifteen more rules were switched off, one at a time. The tests of two origins in
 
 So one rule and 6 lines went, while the fixes below added more. The record tells readers what happened. Nearly all the rules decide what happens, and each saves viewers some seconds.
 
-| | At 2801a211 | With the chain | Now |
+| | At 2801a211 | With the chain | At f14ad1f8 |
 | --- | --- | --- | --- |
 | Runs: lines | 3,052 | 4,084 | 4,383, and 158 more for joining pictures in the replay and the splicer |
 | Runs: constants | 69 | 83 | 86 |
 | Decisions: lines | 1,673 | 2,582 | 2,663 |
 | Causes of a takeover | 7 | 6 | 6 |
+
+It has grown again since, with a sender's late seconds and with ends on clocks that never met. No third attempt at deleting rules was made, and the constants were not counted again. There are still six causes.
+
+| Lines without tests | At 2801a211 | At f14ad1f8 | At 0b1b3777 |
+| --- | --- | --- | --- |
+| `tree/failover`, or the files that moved there | 1,940 | 2,370 | 2,649 |
+| `stream/chain` | Not counted | 1,004 | 1,255 |
+| `tree/decision` | Not counted | 386 | 525 |
 
 ## Runs that are cut at different pictures
 
@@ -128,6 +136,10 @@ These are seeds of `umbra-lab replay --backup` at 6bcf5b6d.
 | 2538 | An origin with 6 Mbps was working off a backlog. All was archived in a longer run. | None |
 | 4080 | A checkpoint covered entries that were not archived yet, and the report that names those was from before a freeze. | At first only heads that were known at the last report counted, which did not help an origin that had heard no report. Now the checkpoint itself names those entries, and both that rule and the list in the report are gone. |
 | 2505, 2547 | They no longer failed. | None |
+
+Seeds 21182 and 21255 reported an overbooked origin at 884df82a. In both, the origin had told a child to search for another parent, was frozen, and took an orphan as it woke.
+The checker forgets such an order unless it is repeated within half a second, which a frozen process cannot do, and so counted the child as staying. The origin's own ledger had it as leaving.
+Both seeds pass if the checker leaves the pause out of that half second. That change has had no review, and is not in the checker.
 
 ## Wrong turns
 

@@ -106,6 +106,14 @@ So whoever refuses a full chunk now refuses the next small one too. That costs o
 
 The checker excused every omission after a lost reopening. It no longer does. Reading the rule for unseen chunks showed that it would have dropped those after such a reopening, so a chunk's own record of the reopening now counts.
 
+## An end's date is not its version
+
+Seed 21321 of `random --backup` kept a second from off air in the replay. An origin restarted with its clock an hour behind, was shown a slice of the other origin, and then ended the show.
+One number was both the end's version and its date. The version had to outrank that slice, so the date became the other clock's, under this clock's name. An earlier decision from a clock that is ahead did the same.
+
+Converting the slice's date would not do, because the two clocks need not have met. So the version is raised as before, and the value now says by how much. Readers compare a chunk's last known end with the version, and its date with the date.
+A reopening had a like fault. After a step of the clock by an hour, a stretch of 2 s lasted an hour or a nanosecond. It is now dated on the end's clock if the two have met. If they have not, the stretch still names no clock, and its length can be wrong.
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
@@ -116,7 +124,8 @@ A reopening at an origin that dies before it has told anybody leaves the show en
 If the two clocks never met and the origin never hears, a reader has only two sets of dates. A run that was on air before the end with its clock ahead has the same entries as one that was off air with a right clock. A clock that is set between two processes likewise leaves the same disk as a longer or shorter stop. So the reader names both.
 
 A viewer said "ended" for 3.5 s too long in seed 8540 with the small picture. Its origin had not heard of the reopening, and then quit. The viewer had exactly the messages that it gets when a show is ended and its origin is switched off, where "ended" must stand for good.
-Any other word, even "unknown", would be wrong at the end of every ordinary show, and would take back the end of its players' playlists. It can only ask the other origin, which it did after 5 s.
+Any other word, even "unknown", would be wrong at the end of every ordinary show, and would take back the end of its players' playlists. It can only ask the other origin, which it did after 5 s. Nothing proves that it must wait so long, so that delay counts as a bug.
+The seed no longer shows it. In one schedule that was written for the case, all 25 viewers left "ended" within 2 s of the other origin's return.
 The "behind" of seed 7361 was no such limit. A joiner had a chunk of a run that died before it told the time, and played it as an hour old. It now waits for the next run.
 
 The checker excuses a decision only if its disk was lost before the other origin or three keepers had it. Seconds from off air are not owed to the archive, since they must not be in it.
