@@ -73,3 +73,9 @@ They were in use: after the loss of a server, orphans were dialling all the time
 
 A window ends when its slowest host does. The busiest server or the origin takes 0.8 to 1.4 s of one core for each simulated second, with 30,000 viewers as with 70,000.
 So a flooded crowd of 80,000 kept only 16 of 32 cores busy. A million takes about 20 s for each simulated second on every core, and the busiest hosts go first, so there it should matter little.
+
+## The first whole run
+
+At 0b1b3777, `crowd --scale 5` played to its end, with 321,035 viewers at the peak. 0.014% of the owed seconds were dark, and 0.147% in the worst 10 s. 64.0% were not at full quality. The first picture's p99 was 5.67 s, and the origin's control traffic peaked at 5.9 Mbps. It misses `lost_share <= 0.63`, and has 40 violations. It took 72 minutes beside other work, where the goal is 60, with 25 hours of processor time and 85 GB.
+
+The share that is not at full quality grows with the crowd: it is 63.6% at 200,000. The cause was not traced. [Smaller runs](small-room.md) show where room lies idle.
