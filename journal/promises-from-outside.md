@@ -83,3 +83,26 @@ The checker reads only the record. A record that passed was spoiled in 24 ways, 
 
 It does not check B3, D3, D4, F5, A9, A10 or X3, the closing of the archive, editions' contents, or the token. It has no browser, no lying peer, and no delay or loss on the lines.
 The recorder and the checker are not in the repository.
+
+## Results at 0b1b3777
+
+Six runs had 235 faults, on 32 cores with a load average of 50 to 100. Four passed, and two did not. The later change to what a sender deletes, 02980cb7, was not checked.
+
+No run lost anything that was called archived, or any of the 7,996 pictures that senders owed. No viewer played a wrong picture, or one twice. Every sender exited with 0.
+
+| Promise | Finding | Runs |
+| --- | --- | --- |
+| O1 | With no fault, the console counted up to 45 people for 35, for 3 s, while a queue got its places. The same run at 884df82a counted 43. | 1, which failed |
+| W8 | The backup sent 10.92 Mbps in one second, with an `--upload` of 10. The cause is untraced, and may be the machine's load. | 1, which failed |
+| C3 | Viewers played up to 5.4 s from off air, when the show was ended while the origins were apart. That is a known issue, so the checker allows it. No export or list had those pictures. | 2 |
+
+All 163 scripts that replay earlier bugs were run too, and 162 passed. The other could not tell, because I had started the scripts under `nohup`, so its program ignored SIGHUP. It passed twice without that.
+
+Two scripts that passed in that run have failed in others:
+
+- **A needless takeover by a small backup costs a viewer a second.** The first origin has 40 Mbps and 12 viewers that relay nothing, and the backup has 8 Mbps. The first freezes for 1.7 s.
+  That failed in 0 of 3 runs at 2801a211, 7 of 7 at 884df82a, and 2 of 7 at 0b1b3777.
+  I took the failure for a sure one and bisected with one run for each step. That named a commit which changes only the lab, so it is wrong. It shows only that the bug was there by 7058b17a.
+- **After both origins lost their disks twice in about a minute, lists stayed "may be short".** That happened once, at 884df82a, where keepers lost disks too.
+  For the five minutes until the run ended, `ls` and `get` by name exited with 1, though the lists had every item of the show and of the telescope that I compared.
+  A `get --stream` had fetched nothing when it was stopped after a minute. I guess that an entry was signed and then lost with its disk, but did not confirm that.
