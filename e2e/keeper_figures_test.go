@@ -24,7 +24,10 @@ func TestAKeeperAtItsCapSaysWhatItHoldsAndThatItHasNotRetired(t *testing.T) {
 	origin, keepers := oneFrame(t, "corona")
 	startKeeper(t, origin.Link)
 	keepers[0].control("monthly-cap", `{"size":"1GB"}`, 204)
-	keeper := keepers[0].restartWithTraffic(fmt.Sprintf(`{"month":%q,"bytes":2000000000}`, time.Now().UTC().Format("2006-01")))
+	// The next month's count is over the cap too, since this month may end during the test.
+	today := time.Now().UTC()
+	month, next := today.Format("2006-01"), today.AddDate(0, 1, 1-today.Day()).Format("2006-01")
+	keeper := keepers[0].restartWithTraffic(fmt.Sprintf(`{"month":%q,"bytes":2000000000,"left":[{"month":%q,"bytes":2000000000}]}`, month, next))
 	keeper.control("retire", `{}`, 204)
 	p := openPage(t, keeper.ownPage())
 	p.waitText("shelves", "1")
