@@ -25,12 +25,16 @@ func TestRules(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
-				w := &network{t: t, seed: byte(seed), now: start, sourceAt: start}
-				w.verifier = &sharedVerifier{chunk.NewVerifier(broadcastKey.Public().(ed25519.PublicKey)), map[string]*chunk.Slice{}}
-				datadriven.RunTest(t, path, w.perform)
+				datadriven.RunTest(t, path, newNetwork(t, seed).perform)
 			}
 		})
 	}
+}
+
+func newNetwork(t *testing.T, seed int) *network {
+	w := &network{t: t, seed: byte(seed), now: start, sourceAt: start}
+	w.verifier = &sharedVerifier{chunk.NewVerifier(broadcastKey.Public().(ed25519.PublicKey)), map[string]*chunk.Slice{}}
+	return w
 }
 
 // perform runs the commands of one block, one on each line, and returns what they print.
