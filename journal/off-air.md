@@ -112,7 +112,13 @@ Seed 21321 of `random --backup` kept a second from off air in the replay. An ori
 One number was both the end's version and its date. The version had to outrank that slice, so the date became the other clock's, under this clock's name. An earlier decision from a clock that is ahead did the same.
 
 Converting the slice's date would not do, because the two clocks need not have met. So the version is raised as before, and the value now says by how much. Readers compare a chunk's last known end with the version, and its date with the date.
-A reopening had a like fault. After a step of the clock by an hour, a stretch of 2 s lasted an hour or a nanosecond. It is now dated on the end's clock if the two have met. If they have not, the stretch still names no clock, and its length can be wrong.
+A reopening had a like fault. After a step of the clock by an hour, a stretch of 2 s lasted an hour or a nanosecond. It is now dated on the end's clock if the two have met.
+
+If they have not, nobody can know its length: 2 s off air with the second clock an hour ahead leaves the same records as an hour and 2 s with both right.
+But readers took the guess for a fact. With that clock behind, the chunks that an origin had named as off air came back into the replay with no note. With it ahead, that origin's seconds from after the reopening left it.
+The stretch now says that its length is a guess, and keeps the clock of its start. A chunk is named if its origin had not heard of the end and made it afterwards, or if it was signed after the reopening and may have been made before.
+Naming all of them would make `export` exit with 1 after many an ordinary `--reopen`. So the stretch also says whether both origins had heard of the end by then, in which case all that they named is off air, whatever the length.
+An origin still answers a sender by the guess. The sender keeps a copy of what is not wanted, and readers name what was taken.
 
 ## What no program can know
 

@@ -58,20 +58,28 @@ func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
 		if r.IsUntold() || r.Assumed { // an origin that is told of the end drops the chunk in which it falls
 			return chunk.SameOrigin(at.Seq, r.Last) && madeUnaware(at, length, r.End, e.clocks)
 		}
+		if r.End.LengthUnknown() {
+			return r.End.Heard && namesSinceEnd(r, at)
+		}
 		return r.Has(at.Clock(), at.Moment)
 	})
 	unaware := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, e.clocks) })
 	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
-		return off.Touches(at.Time, time.Second) && !wasJudged(at, off)
+		return off.Touches(at.Time, time.Second) && !wasJudged(at, off) && !e.hangsOnLength(at, length, off)
 	})
 	return reported || unaware || unseen
 }
 
-// mayTouch is looseEnd.judge for all of them.
+// mayTouch is looseEnd.judge for all of them, and for the stretches whose length is unknown.
 func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, seemsOff bool) {
 	for i := range e.loose {
 		doubted, off := e.loose[i].judge(at, length, e.clocks)
 		inDoubt, seemsOff = inDoubt || doubted, seemsOff || off
+	}
+	for _, off := range e.decided {
+		if e.hangsOnLength(at, length, off) {
+			inDoubt, seemsOff = true, seemsOff || e.datedOffAir(at, length, off)
+		}
 	}
 	return inDoubt, seemsOff
 }
@@ -88,10 +96,10 @@ func lengthAfter(before, at chain.Place) time.Duration {
 	return time.Second * time.Duration(at.Count) / time.Duration(max(before.Count, at.Count, 1))
 }
 
-// madeUnaware reports whether a chunk, or the given span after its start, was made during a stretch that its origin had not heard of.
+// madeUnaware reports whether a chunk, or the given span after its start, was surely made during a stretch that its origin had not heard of.
 func madeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) bool {
 	ahead, compared := clocks.Ahead(at, off.Clock)
-	return compared && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.Version()
+	return compared && !off.LengthUnknown() && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.Version()
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

@@ -145,6 +145,40 @@ func TestListsNameWhatMayBeFromOffAirIfTwoClocksNeverMet(t *testing.T) {
 	}
 }
 
+// The backup ends the show at second 21 on clock 9, and it is reopened at second 23 on clock 8. The first origin has signed seconds 20 to 24.
+func TestListsNameWhatHangsOnAReopeningWhoseClockMetNoOther(t *testing.T) {
+	ended := decision.Set{}.WithEndOn(9, showSecond(21), true)
+	named := ended.WithMissed(showSecond(25), ended.OffAir()[0], ended.OffAir()[0], 24)
+	heard := named.Merge(named.Next(showSecond(25), decision.EndHeard, ""))
+	kept := func(from uint64) chain.Note { return chain.Note{Kind: chain.MaybeOffAir, From: from, To: 24} }
+	leftOut := func(to uint64) chain.Note { return chain.Note{Kind: chain.MaybeOnAir, From: 21, To: to} }
+	for name, c := range map[string]struct {
+		decided decision.Set
+		listed  int
+		notes   []chain.Note
+	}{
+		"that clock is right":             {named.WithEndOn(8, showSecond(23), false), 3, []chain.Note{kept(23), leftOut(22)}},
+		"it is ahead":                     {named.WithEndOn(8, showSecond(3623), false), 1, []chain.Note{leftOut(24)}},
+		"it is behind":                    {named.WithEndOn(8, showSecond(3), false), 5, []chain.Note{kept(21)}},
+		"it is behind, with --reopen":     {named.WithoutKnownEnd(showSecond(3)), 5, []chain.Note{kept(21)}},
+		"it was set at a restart":         {named.WithEndAbove(decision.Date{Clock: 9, At: showSecond(3623), Assumed: true}, 0, false), 1, []chain.Note{leftOut(24)}},
+		"the first origin never hears":    {ended.WithEndOn(8, showSecond(23), false), 3, []chain.Note{kept(23), leftOut(22)}},
+		"it heard before a later opening": {heard.WithEndOn(8, showSecond(3), false), 1, nil},
+	} {
+		var watched signedEntries
+		for seq := uint64(20); seq <= 24; seq++ {
+			e := chunkDeposit(9, seq, seq)
+			e.Files[0].Time += int64(seq-20) * 1e6
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{}.Link()}
+			watched = append(watched, e)
+		}
+		got, err := selectOffAir(t, watched, c.decided, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got.Items) != c.listed || !slices.Equal(got.Doubts.Notes(), c.notes) {
+			t.Errorf("if %s, it lists %d chunks with the notes %v (%v)", name, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
 // The first origin's clock is an hour behind, and so its chunk is from off air. Had the clocks agreed, the archive would be the same.
 func TestListsLeaveOutWhatWasShownOffAirByAClockThatMetNoOther(t *testing.T) {
 	set := decision.Set{}.WithEndOn(9, showSecond(3610), true)

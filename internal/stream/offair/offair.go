@@ -15,9 +15,16 @@ type Stretch struct {
 	From, To unit.Instant
 	// Clock is the chunk.Header.Run of the clock that gave those dates, or zero if that is not known.
 	Clock uint64
+	// EndClock is zero unless To is a guess, because the reopening's clock was never compared for sure with this one, which gave From.
+	EndClock uint64
+	// Heard says of such a stretch that both origins had heard of the end before the reopening.
+	Heard bool
 	// raised is how much later than From the end's version is.
 	raised time.Duration
 }
+
+// LengthUnknown reports whether To is a guess. It is right if both clocks were.
+func (s Stretch) LengthUnknown() bool { return s.EndClock != 0 }
 
 // Version returns that of the end among the operator's decisions. It is the end's date, unless it had to outrank something from a clock that is ahead.
 func (s Stretch) Version() unit.Instant { return s.From.Add(s.raised) }
@@ -28,7 +35,7 @@ func (s Stretch) WithVersion(version unit.Instant) Stretch {
 	return s
 }
 
-// On returns the stretch with the dates of a clock that is so far ahead of its own. It does not keep the version.
+// On returns the stretch with the dates of a clock that is so far ahead of its own. It keeps nothing else.
 func (s Stretch) On(clock uint64, ahead time.Duration) Stretch {
 	if s.To != unit.Never {
 		s.To = s.To.Add(ahead)

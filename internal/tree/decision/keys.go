@@ -15,6 +15,9 @@ import (
 // Either value may end with the clock that gave its dates.
 const endKind, offAirKind = "end", "off-air"
 
+// guessFormat follows those differences if the stretch's length is unknown. It gives the EndClock and Heard of offair.Stretch.
+const guessFormat = " guess %x %t"
+
 // The keys that the tree itself acts on.
 const (
 	// Rate is the stream's, in bits a second.
@@ -76,11 +79,12 @@ func openStretch(end Decision) offair.Stretch {
 
 // closedStretch returns the one in a decision of offAirKind.
 func closedStretch(d Decision) offair.Stretch {
-	var from unit.Instant
 	var fromRaised, toRaised time.Duration
 	value, clock := cutClock(d.Value)
-	fmt.Sscanf(value, "%d %d %d", &from, &fromRaised, &toRaised) // most values have only the first
-	return offair.Stretch{From: from, To: d.At.Add(-toRaised), Clock: clock}.WithVersion(from.Add(fromRaised))
+	off := offair.Stretch{Clock: clock}
+	fmt.Sscanf(value, "%d %d %d"+guessFormat, &off.From, &fromRaised, &toRaised, &off.EndClock, &off.Heard) // most values have only the first
+	off.To = d.At.Add(-toRaised)
+	return off.WithVersion(off.From.Add(fromRaised))
 }
 
 // Undated returns the time of which OffAir may be wrong, because a signed slice has shown that the set lacks an end or a reopening.
@@ -118,11 +122,20 @@ func (s Set) WithEnd(now unit.Instant, ended bool) Set {
 // WithEndOn returns the set with the operator's new decision to end or reopen the broadcast, which the given clock has dated.
 // It outranks all that the set has. That raises its version, and never moves its date.
 func (s Set) WithEndOn(clock uint64, now unit.Instant, ended bool) Set {
-	return s.WithEndAbove(clock, now, 0, ended)
+	return s.WithEndAbove(Date{Clock: clock, At: now}, 0, ended)
+}
+
+// A Date is that of an end or a reopening.
+type Date struct {
+	Clock uint64
+	At    unit.Instant
+	// Assumed says that it was put on that clock by a comparison across a restart.
+	Assumed bool
 }
 
 // WithEndAbove is WithEndOn for a decision that must also outrank what any clock has dated up to shown.
-func (s Set) WithEndAbove(clock uint64, now, shown unit.Instant, ended bool) Set {
+func (s Set) WithEndAbove(date Date, shown unit.Instant, ended bool) Set {
+	clock, now := date.Clock, date.At
 	next := s.NextEnd(max(now, shown+1), ended)
 	if ended {
 		if next.At != now {
@@ -136,10 +149,21 @@ func (s Set) WithEndAbove(clock uint64, now, shown unit.Instant, ended bool) Set
 	}
 	off := known[0]
 	off.To = now
-	if clock != off.Clock || now < off.From {
-		off.To, off.Clock = next.At, 0 // no one clock gave both dates
+	twoClocks := clock != off.Clock || now < off.From
+	if clock != 0 && (twoClocks || date.Assumed) {
+		off = s.guessed(off)
+	}
+	if twoClocks {
+		off.To, off.Clock = next.At, 0
 	}
 	return s.Merge(next, s.nextStretch(next.At, off))
+}
+
+// guessed marks the stretch of the end that stands as one whose length is unknown.
+func (s Set) guessed(off offair.Stretch) offair.Stretch {
+	heard := s.Get(EndHeard)
+	off.EndClock, off.Heard = off.Clock, heard.At >= off.Version() && heard.Value == ""
+	return off
 }
 
 // WithoutKnownEnd returns the set with a reopening that is dated just after its own last word on the end. So it gives way to
@@ -148,8 +172,9 @@ func (s Set) WithoutKnownEnd(now unit.Instant) Set {
 	_, asOf := s.Ended()
 	more := []Decision{s.Next(0, End, ""), s.Next(max(now, asOf+1), EndHeard, "")}
 	if known := s.OffAir(); len(known) > 0 && known[0].To == unit.Never {
-		known[0].To, known[0].Clock = now, 0
-		stretch := s.nextStretch(now, known[0])
+		off := s.guessed(known[0])
+		off.To, off.Clock = now, 0
+		stretch := s.nextStretch(now, off)
 		stretch.Basis = Assumed // the true reopening may have come earlier
 		more = append(more, stretch)
 	}
@@ -180,8 +205,11 @@ func (s Set) KeepingEndOf(earlier Set, now unit.Instant) Set {
 func (s Set) nextStretch(version unit.Instant, off offair.Stretch) Decision {
 	from := strconv.FormatInt(int64(off.From), 10)
 	d := s.Next(version, KeyOf(offAirKind, from), from)
-	if off.Version() != off.From || d.At != off.To {
+	if off.Version() != off.From || d.At != off.To || off.LengthUnknown() {
 		d.Value += fmt.Sprintf(" %d %d", off.Version().Sub(off.From), d.At.Sub(off.To))
+	}
+	if off.LengthUnknown() {
+		d.Value += fmt.Sprintf(guessFormat, off.EndClock, off.Heard)
 	}
 	d.Value = withClock(d.Value, off.Clock)
 	return d

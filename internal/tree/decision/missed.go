@@ -56,6 +56,7 @@ func (s Set) Unheard(origin uint64) bool {
 // MissedOf is Missed for some of the stretches.
 func (s Set) MissedOf(stretches offair.Stretches) (missed []offair.Missed) {
 	for _, r := range s.ReportsOf(stretches) {
+		r.Assumed = r.Assumed || r.End.LengthUnknown()
 		missed = append(missed, r.Missed)
 	}
 	return missed

@@ -57,3 +57,19 @@ func TestAnOriginNamesWhatItMadeOffAirThoughTheEndsClockDiedUnmet(t *testing.T) 
 		}
 	}
 }
+
+func TestTheTimeOffAirIsKnownOnlyIfItsTwoClocksHaveMet(t *testing.T) {
+	const offFor = 3 * time.Second
+	running := newLoneBackup()
+	running.SetEnded(running.now, true)
+	running.now = running.now.Add(offFor)
+	restarted := endAndRestart(running, 0, offFor, true) // its computer's clock may have been set meanwhile
+	other := newLoneBackup()
+	other.Learn(other.now, endAndRestart(other, -time.Hour, offFor, true).Decisions().All()...)
+	for name, b := range map[string]*loneBackup{"the same process": running, "a later one": restarted, "the other origin": other} {
+		b.SetEnded(b.now, false)
+		if off := b.Decisions().OffAir()[0]; off.LengthUnknown() == (b == running) {
+			t.Errorf("if %s reopens the show, it records %+v", name, off)
+		}
+	}
+}

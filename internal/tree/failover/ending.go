@@ -113,7 +113,7 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	b.saveClockOfEnd(clock)
 	now := b.wake(local)
 	b.late.beforeEnd = b.othersProgress()
-	set := b.cfg.Decisions.WithEndAbove(clock, now.Add(ahead), e.at, ended)
+	set := b.cfg.Decisions.WithEndAbove(decision.Date{Clock: clock, At: now.Add(ahead), Assumed: !b.hasMet(clock)}, e.at, ended)
 	if ended && b.mayHavePartner() {
 		set = b.withHeardAlone(set.Get(decision.End).At, set)
 	}

@@ -230,11 +230,11 @@ func (b *Broadcaster) tellArchive(stretches, placed offair.Stretches) {
 	}
 	for _, off := range stretches {
 		dated := b.onClock(off, b.signedRun)
-		assumed := b.assumes(off, dated)
+		assumed := b.assumes(off, dated) || off.LengthUnknown()
 		if dated.From == off.From {
 			dated.Clock = 0 // earlier runs may have had the same time too
 		} else {
-			b.cfg.OnOffAir(offair.Missed{Stretch: off})
+			b.cfg.OnOffAir(offair.Missed{Stretch: off, Assumed: off.LengthUnknown()})
 		}
 		b.cfg.OnOffAir(offair.Missed{Stretch: dated, Assumed: assumed})
 	}

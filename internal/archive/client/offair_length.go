@@ -1,0 +1,50 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
+)
+
+// This file judges chunks by a stretch whose length is unknown, because two clocks that never met have dated its end and its reopening.
+
+// hangsOnLength reports whether a chunk is from off air if such a stretch was long enough, and otherwise not.
+func (e *knownEnds) hangsOnLength(at chain.Place, length time.Duration, off offair.Stretch) bool {
+	if !off.LengthUnknown() {
+		return false
+	}
+	if chain.RecordOf(at.Link).KnownEnd > off.Version() { // it was signed after the reopening, but may have been made before
+		return at.SentLate() && at.Time < max(off.From, off.To) || at.Unseen && off.Touches(at.Time, time.Second) && !wasJudged(at, off)
+	}
+	since := offair.Stretch{From: off.From, To: unit.Never, Clock: off.EndClock}.WithVersion(off.Version())
+	return madeUnaware(at, 0, since, e.clocks) || slices.ContainsFunc(e.reports, func(r offair.Report) bool {
+		return r.End == off && (namesSinceEnd(r, at) || chunk.SameOrigin(at.Seq, r.Last) && madeUnaware(at, length, since, e.clocks))
+	})
+}
+
+// namesSinceEnd reports whether an origin has named a chunk as made after an end, and before word of that came.
+func namesSinceEnd(r offair.Report, at chain.Place) bool {
+	r.To = unit.Never
+	return r.Has(at.Clock(), at.Moment)
+}
+
+// datedOffAir reports whether a chunk is from such a stretch if its two clocks were right.
+func (e *knownEnds) datedOffAir(at chain.Place, length time.Duration, off offair.Stretch) bool {
+	if wasJudged(at, off) {
+		return false
+	}
+	for _, r := range e.reports {
+		if r.End == off && namesSinceEnd(r, at) {
+			return r.Has(at.Clock(), at.Moment)
+		}
+	}
+	ahead, compared := e.clocks.Ahead(at, off.EndClock)
+	if compared {
+		at.Time = at.Time.Add(-ahead)
+	}
+	return off.Touches(at.Time, length+time.Nanosecond)
+}
