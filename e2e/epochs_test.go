@@ -111,3 +111,23 @@ func TestExportSaysThatTheOrderIsUnknownIfABackupMissedARun(t *testing.T) {
 		}
 	}
 }
+
+// The two starts may by chance share numbers, so only the run tells their chunks apart.
+func TestTwoStartsOfOneCopiedFolderPlayUnderDifferentRuns(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	origin.stop()
+	var runs []string
+	for _, folder := range []string{copyOfFolder(t, origin), copyOfFolder(t, origin)} {
+		origin = origin.startAgain("--data", folder)
+		viewer := startViewer(t, origin.Link)
+		played := recordPlayed(t, viewer)
+		feed(t, origin, 'a')
+		runs = append(runs, played.waitFor(1).run)
+		viewer.kill()
+		origin.kill()
+	}
+	if runs[0] == runs[1] {
+		t.Errorf("both starts played under the run %q", runs[0])
+	}
+}

@@ -63,6 +63,7 @@ func feed(t *testing.T, origin *node, source byte) {
 // playedChunk is one chunk of /played.
 type playedChunk struct {
 	seq      uint64
+	run      string
 	source   byte
 	made, at time.Time
 	afterGap bool
@@ -114,7 +115,7 @@ func (r *recording) follow(in *record.Reader) {
 				r.t.Errorf("chunk %d, of %d bytes, where %d was due", line.Seq, len(content), next)
 				return
 			}
-			c.seq, c.source, c.at = line.Seq, content[0], time.Now()
+			c.seq, c.run, c.source, c.at = line.Seq, line.Run, content[0], time.Now()
 			c.made = time.Unix(0, int64(binary.BigEndian.Uint64(content[1:])))
 			if !bytes.Equal(content, testChunk(c.source, c.made)) {
 				r.t.Errorf("chunk %d is not what any source sent", line.Seq)
