@@ -97,6 +97,19 @@ The four were changed together, so what each gains by itself is not known. These
 In the real runs at 0.4 the machine was so busy that the processes got only just what they need after the fault, too. A crowd with no time to spare stays about 7 s late.
 In every real run, two or three keepers said `behind` up to 0.8 s too late while they were starved. Each had a two-hundredth of a core then.
 
+The whole of `starved` then ran on an idle machine with 32 cores: 1,000 real processes, the two commits in turn, both in the later one's lab. Each cell is seeds 1 / 2 / 3.
+
+| | 2801a211 | 7b36a5ea |
+| --- | --- | --- |
+| All live again after, s (limit 15) | 9.2 / 11.5 / 14.1 | 12.5 / 14.2 / 10.6 |
+| Lost, % | 18.4 / 18.1 / 15.4 | 14.4 / 14.9 / 10.9 |
+| Mean depth, in the worst 10 s | 6.2 / 7.3 / 5.8 | 4.7 / 4.5 / 5.9 |
+| Deepest | 14 / 16 / 15 | 14 / 15 / 14 |
+| Violations | 66 / 7 / 4 | 7 / 5 / 0 |
+
+The limit is met, but the release meets it too, and the last viewer is back no sooner. So the collapse of 44 s needed a machine that stayed short of time. What the changes gain here is about a fifth fewer seconds lost.
+In seven of the twelve later violations, a viewer said "behind" late, in two it said so for too long, and in three it named a parent that had not sent most of its last second. They were not traced.
+
 ## The console's counts
 
 Counts that are lost on their way made the console show 32 for 38. Comparing them with the tree's size was rejected on paper, because that includes keepers and counts a moving branch twice.
