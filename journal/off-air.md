@@ -120,6 +120,12 @@ The stretch now says that its length is a guess, and keeps the clock of its star
 Naming all of them would make `export` exit with 1 after many an ordinary `--reopen`. So the stretch also says whether both origins had heard of the end by then, in which case all that they named is off air, whatever the length.
 An origin still answers a sender by the guess. The sender keeps a copy of what is not wanted, and readers name what was taken.
 
+## Two ends in a row
+
+The show was ended at one origin, which then died. The other started, learned from a viewer that it had ended but not when, and so gave a sender no answer for that time.
+A second press of "end" there made the time look settled, and 11 s from between the two ends were exported with exit status 0. Readers kept them because their record named a later end, which was taken as proof that the origin knew the earlier one.
+The time around a slice that shows a missing end now stays undated until that end comes, whatever is decided later. Readers also compare each late second's start with every stretch, which covers an origin that no viewer has told.
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.

@@ -67,7 +67,24 @@ func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
 	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
 		return off.Touches(at.Time, time.Second) && !wasJudged(at, off) && !e.hangsOnLength(at, length, off)
 	})
-	return reported || unaware || unseen
+	sent := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool {
+		within, sure := e.sentFromWithin(at, off)
+		return within && sure
+	})
+	return reported || unaware || unseen || sent
+}
+
+// sentFromWithin reports whether a sender's late second began during a stretch that is over, and whether the clocks make that sure.
+// Its origin may have missed that end, though its record names a later one.
+func (e *knownEnds) sentFromWithin(at chain.Place, off offair.Stretch) (within, sure bool) {
+	if !at.Unseen || off.To == unit.Never || !at.SentLate() {
+		return false, false
+	}
+	ahead, compared := e.clocks.Ahead(at, off.Clock)
+	if !compared {
+		ahead = 0
+	}
+	return off.Touches(at.Time.Add(-ahead), time.Nanosecond), compared && !off.LengthUnknown()
 }
 
 // mayTouch is looseEnd.judge for all of them, and for the stretches whose length is unknown.
@@ -77,6 +94,9 @@ func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, see
 		inDoubt, seemsOff = inDoubt || doubted, seemsOff || off
 	}
 	for _, off := range e.decided {
+		if within, _ := e.sentFromWithin(at, off); within {
+			return true, true
+		}
 		if e.hangsOnLength(at, length, off) {
 			inDoubt, seemsOff = true, seemsOff || e.datedOffAir(at, length, off)
 		}

@@ -216,6 +216,24 @@ func TestListsLeaveOutAChunkThatKnewOnlyAnEarlierReopeningWithALaterDate(t *test
 	}
 }
 
+// The backup ends the show at second 21. The first origin has missed that, ends it at second 24, and then takes a sender's seconds.
+func TestListsLeaveOutASendersSecondsFromBetweenTwoEnds(t *testing.T) {
+	first := decision.Set{}.WithEndOn(9, showSecond(21), true)
+	both := first.Merge(decision.Set{}.WithEndOn(8, showSecond(24), true).All()...).KeepingEndOf(first, showSecond(30))
+	for clock, notes := range map[uint64][]chain.Note{9: nil, 8: {{Kind: chain.MaybeOnAir, From: 21, To: 22}}} {
+		var late signedEntries
+		for seq := uint64(20); seq <= 22; seq++ {
+			e := chunkDeposit(clock, seq, seq)
+			e.Files[0].Facts.Link = chain.Record{Late: true, KnownEnd: showSecond(24), Tape: chain.Tape{ID: 1}}.Link()
+			late = append(late, e)
+		}
+		got, err := selectOffAir(t, late, both, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got.Items) != 1 || !slices.Equal(got.Doubts.Notes(), notes) {
+			t.Errorf("on clock %d, it lists %d chunks with the notes %v (%v)", clock, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
 
 // chunkDeposit returns the entry of a chunk. Only chunk 4 had an audience.

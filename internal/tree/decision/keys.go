@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -91,13 +92,41 @@ func closedStretch(d Decision) offair.Stretch {
 func (s Set) Undated() offair.Stretches {
 	end := s.Get(End)
 	ended, shownAt := s.Ended()
-	switch {
-	case ended == (end.Value != ""):
-		return nil
-	case ended:
-		return offair.Stretches{{From: end.At, To: unit.Never}}
+	if !ended && end.Value != "" {
+		return offair.Stretches{{From: openStretch(end).From, To: shownAt}}
 	}
-	return offair.Stretches{{From: openStretch(end).From, To: shownAt}}
+	return s.aroundMissingEnd()
+}
+
+// aroundMissingEnd returns the time between two known decisions in which a slice has shown the broadcast to be ended.
+// A later end or reopening does not say when that began, so only the missing end itself settles it.
+func (s Set) aroundMissingEnd() offair.Stretches {
+	shown, end := s.Get(EndShown), s.Get(End)
+	if shown.Value == "" || end.Value != "" && end.At <= shown.At {
+		return nil
+	}
+	around := offair.Stretch{From: end.At, To: unit.Never}
+	if end.At > shown.At {
+		around = offair.Stretch{To: openStretch(end).From}
+	} else if ended, asOf := s.Ended(); !ended {
+		around.To = asOf
+	}
+	var reopened unit.Instant
+	for _, d := range s.all {
+		if d.Key.Kind() != offAirKind {
+			continue
+		}
+		switch off := closedStretch(d); {
+		case d.At < shown.At:
+			reopened = cmp.Or(reopened, off.To) // the latest comes first
+		case off.Version() > shown.At:
+			around.To = off.From
+		default:
+			return nil
+		}
+	}
+	around.From = cmp.Or(reopened, around.From)
+	return offair.Stretches{around}
 }
 
 // withClock adds a clock to a value, unless it is zero.

@@ -42,3 +42,27 @@ func TestAnEndStaysOffAirWhenAnOriginThatMissedItDecidesLater(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndThatOnlyASliceShowsStaysUndatedUntilItComes(t *testing.T) {
+	shownAt := func(at unit.Instant) Decision { return Decision{EndShown, EndValue(true), Decided, at} }
+	reopened := Set{}.WithEndOn(7, 2, true).WithEndOn(7, 4, false)
+	there, here := reopened.WithEndOn(7, 10, true), reopened.Merge(shownAt(15))
+	endedTwice := here.WithEndOn(8, 20, true)
+	for name, c := range map[string]struct {
+		set  Set
+		want offair.Stretches
+	}{
+		"nothing follows":             {here, offair.Stretches{{From: 4, To: unit.Never}}},
+		"it is ended again":           {endedTwice, offair.Stretches{{From: 4, To: 20}}},
+		"it is reopened":              {here.WithEndOn(8, 20, false), offair.Stretches{{From: 4, To: 20}}},
+		"a start reopens it":          {here.WithoutKnownEnd(20), offair.Stretches{{From: 4, To: 20}}},
+		"it is ended and reopened":    {endedTwice.WithEndOn(8, 30, false), offair.Stretches{{From: 4, To: 20}}},
+		"a version has been raised":   {Set{}.WithEndOn(7, 2, true).WithEndAbove(Date{Clock: 7, At: 4}, 3600, false).Merge(shownAt(3700)), offair.Stretches{{From: 4, To: unit.Never}}},
+		"the end comes":               {here.Merge(there.All()...), nil},
+		"it comes after a second end": {there.Merge(endedTwice.All()...).KeepingEndOf(there, 40), nil},
+	} {
+		if got := c.set.Undated(); !slices.Equal(got, c.want) {
+			t.Errorf("if %s, the undated time is %v, want %v", name, got, c.want)
+		}
+	}
+}
