@@ -2,12 +2,12 @@ package archive_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 // addThreeKeepers lets stations add again, among keepers that know of no earlier decision.
@@ -92,17 +92,36 @@ func (s *swarm) revokedStationAdds(revoked station.Credentials) error {
 	return nil
 }
 
-func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.T) {
-	s := newSwarm(t, 0)
-	east := s.authority()
-	backup, cut := s.addFarSide(0)
-	cut.Store(true)
-	s.revokeAndRollBack(s.addThreeKeepers)
-	cut.Store(false)
-	s.awaitPair(backup)
-	s.awaitReadings(backup)
-	s.addThreeKeepers()
-	knownbug.Open(t, "If an origin's computer restarts from a snapshot, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
+// A snapshot from before the keepers would believe such a backup.
+func TestRevokeIsNotSureWhileABackupIsCutOffSinceBeforeAllKeepers(t *testing.T) {
+	for _, end := range []string{"the backup returns", "the operator vouches"} {
+		t.Run(end, func(t *testing.T) {
+			s := newSwarm(t, 0)
+			s.authority()
+			backup, cut := s.addFarSide(0)
+			s.awaitReadings(backup)
+			cut.Store(true)
+			restartAll(s.origin)
+			s.addThreeKeepers()
+			revoke := func() error { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") }
+			wantUnsure(t, s.revokeOnThreeKeepers(), "since before the keepers came")
+			if end == "the backup returns" {
+				cut.Store(false)
+			} else {
+				must(t, s.origin.origin.Vouch())
+			}
+			s.await("it is sure", func() bool { return revoke() == nil })
+		})
+	}
+}
+
+// revokeOnThreeKeepers returns what the command says once that many have the revocation.
+func (s *swarm) revokeOnThreeKeepers() (err error) {
+	s.await("three keepers are told", func() bool {
+		err = archive.RevokeAtOrigin(s.t.Context(), s.origin.cfg.Dir, "east")
+		return err == nil || strings.Contains(err.Error(), "not yet sure")
+	})
+	return err
 }
 
 func TestKeepersThatWereForgottenAreNoWitnessesForASnapshot(t *testing.T) {

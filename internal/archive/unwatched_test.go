@@ -177,7 +177,10 @@ func TestARollbackWithoutARestartOfTheComputerIsNoticed(t *testing.T) {
 	east := s.authority()
 	backup, cut := s.addFarSide(0)
 	cut.Store(true)
-	s.revokeAndRollBack(s.addThreeKeepers)
+	s.revokeAndRollBack(func() {
+		s.addThreeKeepers()
+		s.await("the operator gives the backup up", func() bool { return s.origin.origin.Vouch() == nil })
+	})
 	cut.Store(false)
 	s.awaitPair(backup)
 	s.awaitReadings(backup)

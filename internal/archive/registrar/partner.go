@@ -231,6 +231,7 @@ func (r *Registrar) followPartner(ctx context.Context) {
 		r.backlog.forgetArchived(r.Catalogue, r.partnerAnswers())
 		r.backlog.save(r.FS)
 		r.shareTelescopes()
+		r.noteWhatPartnerKnows()
 	}
 }
 

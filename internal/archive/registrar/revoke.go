@@ -24,6 +24,8 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 		return err
 	case !s.partner && r.Mux.Standby.Load():
 		return errActingUntold
+	case err == nil && r.partnerCouldHide(ctx, s):
+		err = errOtherUninformed
 	case err == nil:
 		err = r.makeSure(ctx, s)
 	}
