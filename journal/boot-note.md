@@ -39,5 +39,12 @@ That happened in 4 of 32 network seeds of random schedule 240, and now in none o
 **The note made a test fail on its second run.** The first release signed no checkpoints, so its folder was not recognised as an upgrade. A note from a trial on a copy then counted against the real folder, whose stations were refused.
 The test of that release's data passed once after each boot and failed ever after. It now makes the trial and the upgrade itself, in a temporary folder of its own.
 
+**`revoke` counts the other origin like an untold keeper.** A backup that was cut off before the keepers came can name none of them to a snapshot, yet `revoke` exited with 0. It now exits with 1 and says so.
+The snapshot still believes that backup, so the expected failure stays. Two other ways were rejected by argument. Holding the grants at the snapshot would make a backup that was set up early refuse the stations at a takeover.
+Dating the backup's silence by its checkpoints fails because an origin that stands by hardly signs any.
+
+**What is left is not proved impossible.** A snapshot of a whole computer looks like a power cut, and a move back looks like a restart. But a program that refused after each of those would be right, so they stay bugs.
+One part needs no such price, and is not built: a second note could hold the digests of replaced secrets, which would catch their rollback on a computer that stayed on.
+
 **Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed and,
 expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.

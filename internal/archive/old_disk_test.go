@@ -89,13 +89,20 @@ func (d refusing) OpenFile(name string, flag int) (disk.File, error) {
 // revokeAndRollBack has the origin go on in a copy, and return to the original once the keepers that know of the revocation are off.
 // The original has its files as they were, as a snapshot of the whole disk does.
 func (s *swarm) revokeAndRollBack(meanwhile func()) {
+	s.rollBackAfter(func() {
+		meanwhile()
+		s.await("three keepers have the revocation", func() bool { return archive.RevokeAtOrigin(s.t.Context(), s.origin.cfg.Dir, "east") == nil })
+	})
+}
+
+// rollBackAfter has the origin's disk forget some steps, and leaves all keepers off.
+func (s *swarm) rollBackAfter(steps func()) {
 	s.origin.stop()
 	snapshot := s.origin.cfg.Dir
 	s.origin.cfg.Dir = s.t.TempDir()
 	must(s.t, os.CopyFS(s.origin.cfg.Dir, os.DirFS(snapshot)))
 	s.origin.start()
-	meanwhile()
-	s.await("three keepers have the revocation", func() bool { return archive.RevokeAtOrigin(s.t.Context(), s.origin.cfg.Dir, "east") == nil })
+	steps()
 	for _, h := range s.keepers {
 		h.stop()
 	}

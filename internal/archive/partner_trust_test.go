@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
+	"umbra/lab/knownbug"
 )
 
 // addThreeKeepers lets stations add again, among keepers that know of no earlier decision.
@@ -90,6 +91,22 @@ func (s *swarm) revokedStationAdds(revoked station.Credentials) error {
 		return errors.New("the revoked station added a file")
 	}
 	return nil
+}
+
+func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.T) {
+	s := newSwarm(t, 0)
+	east := s.authority()
+	backup, cut := s.addFarSide(0)
+	cut.Store(true)
+	s.rollBackAfter(func() {
+		s.addThreeKeepers()
+		s.revokeOnThreeKeepers() // the next test has what the command says
+	})
+	cut.Store(false)
+	s.awaitPair(backup)
+	s.awaitReadings(backup)
+	s.addThreeKeepers()
+	knownbug.Open(t, "If an origin's computer restarts from a snapshot, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
 }
 
 // A snapshot from before the keepers would believe such a backup.
