@@ -177,9 +177,9 @@ func TestARollbackWithoutARestartOfTheComputerIsNoticed(t *testing.T) {
 	east := s.authority()
 	backup, cut := s.addFarSide(0)
 	cut.Store(true)
-	s.revokeAndRollBack(func() {
+	s.rollBackAfter(func() {
 		s.addThreeKeepers()
-		s.await("the operator gives the backup up", func() bool { return s.origin.origin.Vouch() == nil })
+		s.revokeOnThreeKeepers() // the station must stay out even if the command was not sure of that
 	})
 	cut.Store(false)
 	s.awaitPair(backup)
