@@ -9,6 +9,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"umbra/internal/app/sender/uplink"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/socket"
 )
@@ -112,14 +113,11 @@ func (c *connection) widen(wanted int) error {
 }
 
 func (c *connection) heldBackByLoss(strands []*strand) bool {
-	var lost uint64
+	var all []quic.ConnectionStats
 	var bitsPerSecond float64
 	for _, st := range strands {
 		stats := st.quic.ConnectionStats()
-		if stats.SmoothedRTT > stats.MinRTT+queuedAfter {
-			return false
-		}
-		lost, bitsPerSecond = lost+stats.PacketsLost, bitsPerSecond+8*float64(stats.CongestionWindow)/stats.SmoothedRTT.Seconds()
+		all, bitsPerSecond = append(all, stats), bitsPerSecond+8*float64(stats.CongestionWindow)/stats.SmoothedRTT.Seconds()
 	}
-	return c.answers() && lost > 0 && bitsPerSecond < wantedSpeed*float64(c.state().Rate)
+	return c.answers() && rpc.CongestionOf(all...).LosesWithQueueUnder(queuedAfter) && bitsPerSecond < wantedSpeed*float64(c.state().Rate)
 }

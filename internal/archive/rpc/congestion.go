@@ -17,7 +17,12 @@ type Congestion struct {
 
 // losesAtRandom reports whether a path loses packets although it is not full. Each connection then slows down by itself, so more of them carry more.
 func (c Congestion) losesAtRandom() bool {
-	return c.Lost > 0 && c.Lost*mostRandomLoss < c.Sent && c.Queued < queuedFrom
+	return c.LosesWithQueueUnder(queuedFrom) && c.Lost*mostRandomLoss < c.Sent
+}
+
+// LosesWithQueueUnder reports whether a path loses packets although its queue is shorter than that of a full line.
+func (c Congestion) LosesWithQueueUnder(full time.Duration) bool {
+	return c.Lost > 0 && c.Queued < full
 }
 
 // mayBeNarrow reports whether pieces move slowly between this end and a peer, and random loss does not explain that.

@@ -182,9 +182,14 @@ type quicConn struct {
 func (c *quicConn) Peer() Contact { return Contact{Key: c.key, Addr: addrOf(c.RemoteAddr())} }
 func (c *quicConn) Close()        { c.CloseWithError(0, "") }
 
-func (c *quicConn) Congestion() Congestion {
-	s := c.ConnectionStats()
-	return Congestion{s.SmoothedRTT - s.MinRTT, s.PacketsSent, s.PacketsLost}
+func (c *quicConn) Congestion() Congestion { return CongestionOf(c.ConnectionStats()) }
+
+// CongestionOf sums up connections that share a path.
+func CongestionOf(connections ...quic.ConnectionStats) (c Congestion) {
+	for _, s := range connections {
+		c = Congestion{max(c.Queued, s.SmoothedRTT-s.MinRTT), c.Sent + s.PacketsSent, c.Lost + s.PacketsLost}
+	}
+	return c
 }
 
 func (c *quicConn) Open(ctx context.Context) (Stream, error) {
