@@ -110,7 +110,7 @@ func TestAFieldSiteLosesNoFrame(t *testing.T) {
 	}
 	harmless, long, liveWithin := []time.Duration{time.Second, 2 * time.Second}, []time.Duration{8 * time.Second}, patience
 	if os.Getenv("UMBRA_LARGE_TESTS") != "" {
-		harmless, long, liveWithin = []time.Duration{time.Second, 4 * time.Second}, append(long, time.Minute), 3*time.Second
+		harmless, long, liveWithin = []time.Duration{time.Second, 4 * time.Second, 4 * time.Second, 4 * time.Second}, append(long, time.Minute), 3*time.Second
 	}
 	const secondClip, secondClipSeconds = 20000, 5
 	f, one, two := newField(t), serverAddress(t, 1), serverAddress(t, 2)
@@ -187,7 +187,7 @@ func TestAFieldSiteLosesNoFrame(t *testing.T) {
 
 	got := stretchesOf(exportedNumbers(t, first.Link))
 	t.Logf("ffmpeg had written %d frames at the kill, and the export has %v", received, got)
-	// The last few frames before the kill were still in the pipe, or waiting to fill a fragment.
+	// The last few frames before the kill may still have been in the pipe.
 	if len(got) != 2 || got[0].first != 0 || got[0].last < received-clipFPS || got[1] != (stretch{secondClip, secondClip + secondClipSeconds*clipFPS - 1}) {
 		t.Error("that is not every frame once")
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +17,7 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// droppingLine passes datagrams between a sender and an origin, unless it is down.
+// droppingLine passes datagrams between a sender and the origins, unless it is down.
 type droppingLine struct {
 	link string
 	down atomic.Bool
@@ -24,11 +26,18 @@ type droppingLine struct {
 func newDroppingLine(t *testing.T, origin *node) *droppingLine {
 	link, err := invite.Parse(origin.Link)
 	must(t, err)
+	l := &droppingLine{link: origin.Link}
+	for _, address := range link.Origins {
+		l.leadTo(t, netip.MustParseAddrPort(address.String()))
+	}
+	return l
+}
+
+func (l *droppingLine) leadTo(t *testing.T, far netip.AddrPort) {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	far := netip.MustParseAddrPort(link.Origins[0].String())
-	l := &droppingLine{link: strings.Replace(origin.Link, far.String(), conn.LocalAddr().String(), 1)}
+	l.link = strings.Replace(l.link, far.String(), conn.LocalAddr().String(), 1)
 	go func() {
 		var near netip.AddrPort
 		buffer := make([]byte, 1<<16)
@@ -46,7 +55,6 @@ func newDroppingLine(t *testing.T, origin *node) *droppingLine {
 			}
 		}
 	}()
-	return l
 }
 
 // numberedCamera sends frames like those of numberedClip for ever. Only every other second begins with a keyframe.
@@ -57,8 +65,22 @@ func numberedCamera(t *testing.T, first int, url string) *process {
 
 func TestTheArchiveTakesADroppedTelescopesSecondsWhileItWasChosen(t *testing.T) {
 	t.Parallel()
+	dropEastThroughCutsAndAnEnd(t, startOrigin(t, "--telescope", "east", "--telescope", "west"))
+}
+
+func TestTheArchiveTakesADroppedTelescopesSecondsWithABackup(t *testing.T) {
+	if os.Getenv("UMBRA_LARGE_TESTS") == "" {
+		t.Skip("set UMBRA_LARGE_TESTS to run it")
+	}
+	t.Parallel()
+	one, two := ownPort(t), ownPort(t)
+	first := startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two, "--telescope", "east,west")
+	startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--telescope", "east,west").waitActing(false)
+	dropEastThroughCutsAndAnEnd(t, first)
+}
+
+func dropEastThroughCutsAndAnEnd(t *testing.T, origin *node) {
 	const westFrom = 20000
-	origin := startOrigin(t, "--telescope", "east", "--telescope", "west")
 	for range 3 {
 		startKeeper(t, origin.Link)
 	}
@@ -106,6 +128,10 @@ func TestTheArchiveTakesADroppedTelescopesSecondsWhileItWasChosen(t *testing.T) 
 	own := stretchesOf(exportedNumbers(t, origin.Link, "--telescope", "East"))
 	if len(own) != 2 || own[0].first != 0 || own[0].last < (onAir+displaced)*clipFPS || own[1].first-own[0].last <= clipFPS || own[1].last-own[1].first > (reopened+4)*clipFPS {
 		t.Fatalf("the archive has east's frames %v, of which the last %d s were after the reopening", own, reopened)
+	}
+	copies, _ := filepath.Glob(filepath.Join(folders[0], "not-wanted", "*", "*.mp4"))
+	if len(copies) < 4 {
+		t.Errorf("east has kept only %q of what was not wanted during its drop", copies)
 	}
 	exported := exportedNumbers(t, origin.Link)
 	show := stretchesOf(exported)

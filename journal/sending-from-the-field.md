@@ -103,3 +103,9 @@ Looking for an invariant, we found two more by reasoning: a clock that is set be
 
 To witness is to have heard "not on air" from the origin that acts while the second was made, by the sender's own steady clock.
 The checks of the clocks now decide only the exit code. And only the other origin can vouch for its own silence. If it stays away, the sender ends after 15 s with exit 1.
+
+## Pictures in memory at a kill
+
+Up to three pictures waited to share a fragment, and a kill lost them. The sender now writes each as it comes, and the origin gathers them into fragments for viewers.
+By calculation that adds 2% to the uplink at 2 Mbps. In MPEG-TS a picture is only known to be whole when the next begins, so the last one still waits.
+We did not guess its end from the packet's filling, because a wrong guess would damage a picture without any crash.

@@ -35,6 +35,8 @@ type cutter struct {
 	schedule
 	sink   Sink
 	closed func(chunkFacts)
+	// atOnce is Config.WriteAtOnce.
+	atOnce bool
 
 	open      bool
 	facts     chunkFacts // of the open chunk
@@ -91,12 +93,10 @@ func (c *cutter) picture(p shot) (overlap int) {
 	c.heldBytes += len(f.Data)
 
 	switch held := c.end() - c.video[0].DTS; {
-	case p.second.flush:
-		c.flush()
-	case !ownCuts:
-	case c.full():
+	case !ownCuts && !p.second.flush:
+	case ownCuts && c.full():
 		c.close()
-	case first || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):
+	case first || c.atOnce || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):
 		c.flush()
 	}
 	return overlap

@@ -70,6 +70,8 @@ type Start struct {
 // Config is what an Ingest needs. All of it is required.
 type Config struct {
 	Sink Sink
+	// WriteAtOnce, if set, gives the Sink each picture as it comes, so that a crash finds none waiting to share a fragment.
+	WriteAtOnce bool
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
 	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows. It may wait, and is asked before the key is compared.
@@ -97,7 +99,7 @@ func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
 	sw.health, sw.log = cfg.Health, cfg.Log
-	sw.cutter = cutter{sink: cfg.Sink, closed: func(chunkFacts) { sw.chunks.Add(1) }}
+	sw.cutter = cutter{sink: cfg.Sink, atOnce: cfg.WriteAtOnce, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.bars = cfg.Bars
 	in.input = in.newInput("", cfg.Key, cfg.Log)
 	sw.inputs.Store(&[]*input{in.input})

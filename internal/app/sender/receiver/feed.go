@@ -17,7 +17,7 @@ const (
 	// giveUpAfter is the silence after which no sender goes on where it stopped.
 	giveUpAfter = uplink.Playable + time.Second
 	// queuedSteps is over half a minute of steps. They wait while a sender that is catching up is held to the stream's budget.
-	queuedSteps = 512
+	queuedSteps = 2048
 	// queuedBytes bounds their size.
 	queuedBytes = 2 * uplink.LargeMessage
 )
