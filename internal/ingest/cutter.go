@@ -35,7 +35,7 @@ type cutter struct {
 	schedule
 	sink   Sink
 	closed func(chunkFacts)
-	// atOnce is Config.WriteAtOnce.
+	// atOnce says that no picture waits to share a fragment.
 	atOnce bool
 
 	open      bool

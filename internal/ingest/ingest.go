@@ -7,6 +7,7 @@
 //	sender.go                                          in place of all those, the seconds of an `umbra send`
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
 //	headstart.go                                       whether that wait grows
+//	recorder.go                                        how an `umbra send` has them wait on its disk instead
 //	losses.go                                          those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
@@ -69,9 +70,8 @@ type Start struct {
 
 // Config is what an Ingest needs. All of it is required.
 type Config struct {
+	// Sink may be a Recorder.
 	Sink Sink
-	// WriteAtOnce, if set, gives the Sink each picture as it comes, so that a crash finds none waiting to share a fragment.
-	WriteAtOnce bool
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
 	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows. It may wait, and is asked before the key is compared.
@@ -99,9 +99,11 @@ func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
 	sw.health, sw.log = cfg.Health, cfg.Log
-	sw.cutter = cutter{sink: cfg.Sink, atOnce: cfg.WriteAtOnce, closed: func(chunkFacts) { sw.chunks.Add(1) }}
+	recorder, records := cfg.Sink.(Recorder)
+	sw.cutter = cutter{sink: cfg.Sink, atOnce: records, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.bars = cfg.Bars
 	in.input = in.newInput("", cfg.Key, cfg.Log)
+	in.input.recorder = recorder
 	sw.inputs.Store(&[]*input{in.input})
 	sw.onAir.Store(in.input)
 	return in

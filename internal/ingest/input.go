@@ -33,6 +33,7 @@ type input struct {
 	log      *slog.Logger
 	meter    *meter
 	switcher *switcher
+	recorder Recorder // the Sink, if it is one
 
 	sending atomic.Bool // it has an encoder whose pictures come in time
 	removed atomic.Bool
@@ -49,6 +50,8 @@ type input struct {
 	stall   *time.Timer // runs while current is set
 	stallAt time.Time   // when it is due
 	suspect bool        // it has run out once since the last picture
+	// heldUntil is when the recorder lets the last picture go.
+	heldUntil time.Time
 }
 
 func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
@@ -135,7 +138,7 @@ func (in *input) detach() {
 }
 
 // awaitPicture starts the wait for the next picture. The caller holds mu.
-func (in *input) awaitPicture() { in.lookAgain(stallAfter-secondLook, false) }
+func (in *input) awaitPicture() { in.lookAgain(in.heldFor()+stallAfter-secondLook, false) }
 
 func (in *input) lookAgain(after time.Duration, suspect bool) {
 	in.stallAt, in.suspect = time.Now().Add(after), suspect

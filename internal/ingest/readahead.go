@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"umbra/internal/base/wait"
 )
 
 const (
@@ -33,6 +35,9 @@ type readAhead struct {
 	// overflowed says that the encoder has had to wait for room here, and its stream has not ended since.
 	overflowed atomic.Bool
 	rested     atomic.Int64 // a time.Duration
+	// mustPause, if set, is asked before each read. pauses counts the times that it said so.
+	mustPause func() bool
+	pauses    atomic.Int64
 
 	// behindSince is when the reading first had to wait for room, or zero if it has caught up since. Only fill uses it.
 	behindSince time.Time
@@ -78,6 +83,14 @@ func (r *readAhead) fill(ctx context.Context, from io.Reader) {
 	defer close(r.pieces)
 	buffer := make([]byte, readBytes)
 	for r.limit.Load() == 0 || r.read.Load() < r.limit.Load() {
+		if r.mustPause != nil && r.mustPause() {
+			r.pauses.Add(1)
+			wait.For(ctx, roomPoll)
+			if ctx.Err() != nil {
+				return
+			}
+			continue
+		}
 		n, err := from.Read(buffer)
 		next := piece{slices.Clone(buffer[:n]), err, r.coming()}
 		r.read.Add(int64(n))

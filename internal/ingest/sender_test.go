@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,9 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/media"
-	"umbra/internal/stream/media/mediatest"
 	"umbra/internal/stream/sent"
-	"umbra/lab/knownbug"
 )
 
 // sentPictures is the length of a test sender's seconds. The origin's own schedule would cut elsewhere.
@@ -145,46 +141,4 @@ func TestTwoSendersWithOneKeyDoNotTakeTurns(t *testing.T) {
 			t.Errorf("the tapes were on air in the order %v", got)
 		}
 	})
-}
-
-// unwrittenOf gives a sender's Ingest so many pictures at once, and returns how many a crash would then lose.
-func unwrittenOf(t *testing.T, pictures int) (lost int) {
-	stream := mediatest.FFmpeg(t, nil, fmt.Sprintf("-f lavfi -i testsrc2=s=160x90:r=30 -frames:v %d -c:v libx264 -preset ultrafast -g 30 -f mpegts -", pictures))
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.switcher.cutter.atOnce = true
-		from, to := io.Pipe()
-		ended := make(chan error)
-		go func() { ended <- r.ReadTS(t.Context(), from) }()
-		to.Write(stream)
-		synctest.Wait()
-		r.input.mu.Lock()
-		lost = pictures
-		for _, c := range r.made() {
-			lost -= int(media.PicturesOf(c.data).Count)
-		}
-		if r.switcher.cutter.open {
-			lost -= int(media.PicturesOf(r.open.data).Count)
-		}
-		r.input.mu.Unlock()
-		to.Close()
-		<-ended
-	})
-	return lost
-}
-
-func TestASenderWritesEachPictureOnceItIsKnownToBeWhole(t *testing.T) {
-	for pictures := 39; pictures < 43; pictures++ {
-		if lost := unwrittenOf(t, pictures); lost != 1 {
-			t.Errorf("%d of %d pictures wait in memory, and not just the last", lost, pictures)
-		}
-	}
-}
-
-func TestASenderWritesThePicturesOfAnEncoderThatIsAhead(t *testing.T) {
-	var seen error
-	if lost := unwrittenOf(t, 90); lost > 0 {
-		seen = fmt.Errorf("%d of 90 pictures wait in memory", lost)
-	}
-	knownbug.Open(t, "A sender that is killed loses the last picture of an MPEG-TS stream, and those that its encoder gave over 2 s ahead of real time.", seen)
 }

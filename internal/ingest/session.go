@@ -94,6 +94,7 @@ type session struct {
 func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {
 	s := &session{in: in, source: src, hangUp: hangUp, bytes: new(readAhead), firstStamp: func() media.Ticks { return 0 }}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.bytes.mustPause = s.mustPause
 	s.turn.paced, s.turn.hurry = context.WithCancel(s.ctx)
 	return s
 }
@@ -189,8 +190,8 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 	}
 	exposed := s.isExposure(dts, slice.SPS)
 	s.awaitTurn()
-	s.awaitDue(s.firstStamp()+dts, exposed)
-	return s.place(f, slice.IDR, changed, exposed)
+	early := s.awaitDue(s.firstStamp()+dts, exposed)
+	return s.place(f, early, slice.IDR, changed, exposed)
 }
 
 // skip tells the operator of a picture that was left out. The next may be whole.
@@ -230,7 +231,7 @@ func (s *session) awaitsPicture() (expected, overdue bool) {
 }
 
 // place moves f from the encoder's clock to the timeline, and hands it to the input.
-func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
+func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, exposed bool) error {
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -240,12 +241,12 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	} else if err := s.ctx.Err(); err != nil {
 		return s.cutOff(f.DTS, err)
 	}
-	now := time.Now()
+	now := s.takenAt(early)
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
 	own := f
 	own.DTS += s.firstStamp()
-	made, resumes := in.clock.date(now, own, in.current != s, s.bytes.takeRest())
+	made, resumes := in.clock.date(now, own, in.current != s, s.takeRest())
 	burst := in.clock.rhythm.period()
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
@@ -301,6 +302,6 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	s.wasOnAir = in.switcher.onAir.Load() == in
-	in.clock.arrivals.passedOn(time.Now())
+	in.clock.arrivals.passedOn(time.Now().Add(in.heldFor()))
 	return nil
 }

@@ -87,6 +87,9 @@ func (s *session) demux(r io.Reader) error {
 			s.fail(demuxer.Close())
 			return read.err
 		}
+		if s.leavesHolding() && video.WholePackets() && demuxer.VideoPacketHasItsLength() {
+			video.Flush()
+		}
 		if video.grew {
 			video.grew = false
 			quiet.Reset(lastPictureWait)

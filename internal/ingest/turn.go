@@ -37,6 +37,9 @@ type turn struct {
 	// Owned by the session's goroutine.
 	look   look
 	inLine bool
+	// These are for a Recorder. liveSince is the time of the first picture, or of the last that was early.
+	wasEarly  bool
+	liveSince time.Time
 }
 
 // look holds a newer encoder's first frames, until their pace is known.
@@ -58,7 +61,7 @@ func (s *session) lookAt(stamp elementary.Stamp) {
 	}
 	took := time.Since(l.began)
 	switch {
-	case !s.in.holdsAny():
+	case s.leavesHolding() || !s.in.holdsAny():
 		s.endLook(false)
 	case stamp.Known && l.first.Known && (stamp.DTS-l.first.DTS).Duration() > took+maxAhead:
 		s.endLook(true)
@@ -110,24 +113,42 @@ func (s *session) awaitTurn() {
 	}
 	for _, o := range older {
 		o.bytes.stopSoon()
-		select {
-		case <-o.bytes.dry:
-		case <-o.ctx.Done():
-		case <-s.ctx.Done():
-		}
+		o.awaitDry(s.ctx)
 	}
 	if t.look.ahead {
 		s.pace.due = time.Now().Add(maxAhead) // the older one has used up the head start
 	}
 }
 
-// awaitDue holds a picture that is early.
-func (s *session) awaitDue(dts media.Ticks, exposed bool) {
+// awaitDry returns once the session waits for its encoder, and not just for a reader that has paused.
+func (s *session) awaitDry(ctx context.Context) {
+	for pauses := int64(0); ; wait.For(ctx, 5*roomPoll) {
+		select {
+		case <-s.bytes.dry:
+		case <-s.ctx.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+		before := pauses
+		pauses = s.bytes.pauses.Load()
+		if pauses == before {
+			return
+		}
+	}
+}
+
+// awaitDue holds a picture that is early, or else returns how long the Recorder must.
+func (s *session) awaitDue(dts media.Ticks, exposed bool) time.Duration {
 	early := s.pace.early(dts, exposed)
 	s.turn.held.Store(early > 0 && s.turn.paced.Err() == nil)
+	if s.leavesHolding() {
+		return early
+	}
 	if early > 0 {
 		wait.For(s.turn.paced, early)
 	}
+	return 0
 }
 
 // joinLine returns the sessions before s that may have video waiting.

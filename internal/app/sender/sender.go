@@ -86,6 +86,7 @@ func (cfg Config) fingerprint() string {
 type sender struct {
 	cfg     Config
 	now     func() unit.Instant // the tape's clock
+	started unit.Instant
 	health  *health.Set
 	spool   *spool.Spool
 	origins origins
@@ -104,6 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer dir.Close()
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
+	s.started = s.now()
 	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, Boot: s.boot(), Given: cfg.fingerprint(), MemoryBytes: memoryBytes})
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)

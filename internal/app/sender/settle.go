@@ -102,6 +102,11 @@ func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Reques
 	request, ahead, lead := uplink.Request{Chunk: chunk}, c.ahead(), c.state().Lead
 	for _, s := range seconds {
 		made := s.Made.Add(c.spool.Ahead(s.ID, ahead+lead) - lead)
+		if s.Tape != c.spool.Tape() {
+			// What an earlier start still held back must come before this one's seconds. Lead covers that hold.
+			held := min(max(0, made.Sub(c.started.Add(ahead))), s.Lead)
+			made, s.Lead = made.Add(-held), s.Lead-held
+		}
 		request.Seconds = append(request.Seconds, uplink.Second{Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures})
 	}
 	return request

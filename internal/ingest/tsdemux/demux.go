@@ -166,6 +166,13 @@ func (d *Demuxer) Lost() {
 // VideoPacketEnded reports whether the video's last PES packet is known to be complete.
 func (d *Demuxer) VideoPacketEnded() bool { return d.video.ended() }
 
+// VideoPacketHasItsLength is VideoPacketEnded without any guess from the packet's filling. It is false
+// for the longest packet so far, since a muxer with a limit puts the rest of such a picture in another.
+func (d *Demuxer) VideoPacketHasItsLength() bool {
+	v := &d.video
+	return v.bounded && v.ended() && v.length < v.longest && !v.overflows
+}
+
 // Close takes what is left at the input's end. It returns an error if there never was any video.
 func (d *Demuxer) Close() error {
 	torn := d.packets(d.rest, true)

@@ -42,6 +42,9 @@ type track struct {
 	bounded  bool // it states a length
 	stuffed  bool // its last transport packet was
 	stuffing bool // this muxer also stuffs in the middle of a PES packet
+
+	length, longest int  // as the PES packet states it, and the most that any has
+	overflows       bool // this muxer has sent more than it stated
 }
 
 type pesState int
@@ -117,6 +120,7 @@ func (t *track) packet(p packet) {
 		data = data[:t.left]
 	}
 	t.left -= len(data)
+	t.overflows = t.overflows || t.bounded && t.left < 0
 	t.out.Write(data)
 }
 
@@ -149,6 +153,7 @@ func (t *track) readHeader(data []byte) []byte {
 	}
 	length := int(binary.BigEndian.Uint16(h[4:]))
 	t.state, t.bounded, t.left = inPayload, length > 0, length+pesFixedBytes-size
+	t.length, t.longest = length, max(t.longest, length)
 	t.out.BeginPacket(stamp)
 	return h[size:]
 }

@@ -43,7 +43,7 @@ func (s *Spool) Owed(from, count int) (list []Second) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range some {
-		if c.described && !c.gone {
+		if c.described && !c.gone && !c.isHeld() {
 			list = append(list, c.Second)
 		}
 	}

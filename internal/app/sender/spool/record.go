@@ -18,7 +18,8 @@ const recentSeconds = 12
 // Part is one write of the encoder's chunk.
 type Part struct {
 	Bytes []byte
-	Came  time.Time
+	// Came is when the encoder gave it, or would have if it kept to real time.
+	Came time.Time
 }
 
 // Recent is one of the tape's last seconds, as far as it may be sent.
@@ -46,7 +47,7 @@ func (s *Spool) Live() Live {
 	live := Live{Pulses: s.pulses, Grown: s.grown}
 	for _, c := range s.recent {
 		if c.released > 0 {
-			live.Seconds = append(live.Seconds, Recent{c.Number, c.start, c.Made, c.parts[:c.released], c.described})
+			live.Seconds = append(live.Seconds, Recent{c.Number, c.start, c.Made, c.parts[:c.released], c.described && !c.isHeld()})
 		}
 	}
 	return live
@@ -73,20 +74,24 @@ func (s *Spool) BeginChunk(st ingest.Start) {
 		ID: sent.ID{Tape: s.own.id, Number: s.own.last}, Made: s.cfg.Now().Add(-time.Since(st.Made)), Lead: st.Lead + st.Held + st.Unread,
 	}}
 	s.owed, s.unsaved, s.recent = append(s.owed, c), append(s.unsaved, c), append(s.recent, c)
-	if oldest := s.recent[0]; len(s.recent) > recentSeconds {
-		s.recent = without(s.recent, oldest)
+	for len(s.recent) > recentSeconds && !s.recent[recentSeconds-1].isHeld() {
+		oldest := s.recent[0]
+		s.recent = s.recent[1:]
 		s.freeMemory(oldest)
 	}
 }
 
-// Write gives a part to the disk, and then lets it be sent.
+// Write gives a part to the disk, and lets it be sent when it is due.
 func (s *Spool) Write(p []byte) {
 	s.mu.Lock()
 	c := s.newest()
-	c.parts, c.size, s.bytes = append(c.parts, Part{p, time.Now()}), c.size+int64(len(p)), s.bytes+int64(len(p))
+	c.parts, c.size, s.bytes = append(c.parts, Part{p, time.Now().Add(max(0, time.Until(s.held.until)))}), c.size+int64(len(p)), s.bytes+int64(len(p))
 	s.mu.Unlock()
 	s.writer.await()
-	s.grow(func() { c.released++ })
+	s.grow(func() {
+		s.held.parts, s.held.bytes = append(s.held.parts, c), s.held.bytes+int64(len(p))
+		s.releaseDue()
+	})
 }
 
 // EndChunk ends the second. If the memory is full as well as the disk, the oldest seconds in it are lost.

@@ -34,7 +34,7 @@ type Config struct {
 	MemoryBytes int64
 }
 
-// Spool is safe for concurrent use. It is an ingest.Sink.
+// Spool is safe for concurrent use. It is an ingest.Recorder.
 type Spool struct {
 	cfg    Config
 	own    *tape // the one that this process records
@@ -53,6 +53,7 @@ type Spool struct {
 	leftOut int
 	grown   chan struct{}
 	grewAt  time.Time
+	held    holding
 }
 
 // The fields of a tape and of a second are guarded by Spool.mu.
