@@ -156,7 +156,8 @@ func (j judge) wasChosen(s sent.Second, made unit.Instant) bool {
 
 // isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.
 func (j judge) isChosenInFuture(telescope string) bool {
-	return j.choices.StandingOf(telescope, unit.Never) > j.choices.StandingOf(telescope, j.node.Date(j.local))
+	now := j.node.Date(j.local)
+	return j.choices.StandingOf(telescope, now) != director.Chosen && j.choices.NamesAfter(telescope, now)
 }
 
 // refusal returns the fate of a second that ends at some time, and that the decisions which this origin has do not want.

@@ -73,3 +73,8 @@ func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
 	}
 	return standing
 }
+
+// NamesAfter reports whether a telescope is cut to, or goes on air, after some time.
+func (choices Choices) NamesAfter(telescope string, at unit.Instant) bool {
+	return slices.ContainsFunc(choices, func(c choice) bool { return c.at > at && strings.EqualFold(c.telescope, telescope) })
+}

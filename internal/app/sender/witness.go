@@ -33,10 +33,10 @@ func (w *witness) hear(now unit.Instant, pong uplink.Pong, afterSilence bool) {
 	w.spells = slices.DeleteFunc(w.spells, func(s spell) bool { return now.Sub(s.to) > witnessFor })
 }
 
-// saw reports whether some of a second of the own tape was made in such a spell, and not long ago.
+// saw reports whether all of a second of the own tape was made in such a spell, and not long ago.
 func (w *witness) saw(now unit.Instant, second spool.Second) bool {
 	return now.Sub(second.Made) <= witnessFor &&
-		slices.ContainsFunc(w.spells, func(s spell) bool { return s.from <= second.Made.Add(second.Span) && second.Made <= s.to })
+		slices.ContainsFunc(w.spells, func(s spell) bool { return s.from <= second.Made && second.Made.Add(second.Span) <= s.to })
 }
 
 func (c *connection) sawOffAir(second spool.Second) bool {

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ func TestASenderWitnessesOnlyWhatTheActingOriginSaidAtTheTime(t *testing.T) {
 		second := spool.Second{Made: at(i), Span: 900 * time.Millisecond}
 		if got := w.saw(at(len(heard)), second); got != (want[i] == '+') {
 			t.Errorf("for second %d it says %v", i, got)
+		}
+		if across := (spool.Second{Made: at(i).Add(time.Second / 2), Span: second.Span}); w.saw(at(len(heard)), across) != strings.HasPrefix(want[i:], "++") {
+			t.Errorf("it is wrong about a second that begins halfway through second %d", i)
 		}
 		if w.saw(at(i+1).Add(witnessFor), second) {
 			t.Errorf("it speaks for second %d long afterwards", i)
