@@ -65,7 +65,7 @@ func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
 	})
 	unaware := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, e.clocks) })
 	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
-		return off.Touches(at.Time, time.Second) && !wasJudged(at, off) && !e.hangsOnLength(at, length, off)
+		return off.Touches(at.Time, spanOf(at, length)) && !wasJudged(at, off) && !e.hangsOnLength(at, length, off)
 	})
 	sent := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool {
 		within, sure := e.sentFromWithin(at, off)
@@ -114,6 +114,15 @@ func wasJudged(at chain.Place, off offair.Stretch) bool {
 // lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.
 func lengthAfter(before, at chain.Place) time.Duration {
 	return time.Second * time.Duration(at.Count) / time.Duration(max(before.Count, at.Count, 1))
+}
+
+// spanOf returns the time from a chunk's first picture to its last. Its origin kept it if the end came after that,
+// and a sender has then deleted its own copy. Timestamps may be rounded to a millisecond.
+func spanOf(at chain.Place, length time.Duration) time.Duration {
+	if at.Count == 0 {
+		return time.Second
+	}
+	return max(length-length/time.Duration(at.Count)-time.Millisecond, time.Nanosecond)
 }
 
 // madeUnaware reports whether a chunk, or the given span after its start, was surely made during a stretch that its origin had not heard of.

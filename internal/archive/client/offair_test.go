@@ -47,6 +47,17 @@ func TestListsLeaveOutWhatWasDepositedOffAirAndNotSeen(t *testing.T) {
 	}
 }
 
+func TestListsKeepAnUnseenSecondWhoseLastPictureCameBeforeTheEnd(t *testing.T) {
+	for end, kept := range map[time.Duration]bool{960 * time.Millisecond: false, 966 * time.Millisecond: true, 990 * time.Millisecond: true} {
+		e := chunkDeposit(7, 20, 20)
+		e.Files[0].Facts.Unseen, e.Files[0].Facts.Count = true, 30
+		got, err := listOffAir(t, signedEntries{e}, decision.Set{}.WithEndOn(7, showSecond(20).Add(end), true), catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || slices.Contains(got, 20) != kept {
+			t.Errorf("with an end %v into it, it lists %v (%v)", end, got, err)
+		}
+	}
+}
+
 func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
 	for name, c := range map[string]struct {
 		clock  uint64
