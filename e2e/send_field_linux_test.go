@@ -147,6 +147,7 @@ func TestAFieldSiteLosesNoFrame(t *testing.T) {
 	for _, length := range harmless {
 		drop(length)
 		playsOn(int(length.Seconds()) + 3)
+		t.Logf("after a drop of %v the lag is %.1f s", length, viewer.status().LagS)
 	}
 	if got := stretchesOf(numbersPlayed(t, played())); len(got) != 1 {
 		t.Errorf("through a change of address and drops of %v, the viewer got the frames %v", harmless, got)

@@ -104,8 +104,55 @@ Looking for an invariant, we found two more by reasoning: a clock that is set be
 To witness is to have heard "not on air" from the origin that acts while the second was made, by the sender's own steady clock.
 The checks of the clocks now decide only the exit code. And only the other origin can vouch for its own silence. If it stays away, the sender ends after 15 s with exit 1.
 
+## Trying to break those rules
+
+A second reader ran two origins, four keepers, a viewer and two senders as real processes, with frames that show their numbers. For 100 s a random schedule dropped either line, killed or froze either origin,
+stopped keepers, and pressed cut, end and reopen at either console. Each frame that the operator wanted had to be in `export --telescope` or in `not-wanted/`, and none from off air in the archive.
+Further runs pressed End at steps of 5 ms around the end of a second.
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| The frames of a second before End was pressed were deleted, with no copy. | One "not on air" within a second counted for all of it. | The sender must have heard it throughout. |
+| A whole second from on air was archived, and missing from `export` with exit 0. In the steps of 5 ms, 2 and 4 ends of 10 did that. | The end fell between the second's last picture and the next. The origin judged by the pictures, and readers by a full second. | Readers judge by the pictures too. None of 20 ends did it. |
+| 11 s from off air were exported with exit 0. | End was pressed at each origin in turn, and the later date replaced the earlier. | Fixed in 543a65b5. |
+| By reading: after a clock was set back, a telescope that was cut to and then cut away from counted as never chosen. | Only the last cut from the future was looked at. | All are. |
+
 ## Pictures in memory at a kill
 
-Up to three pictures waited to share a fragment, and a kill lost them. The sender now writes each as it comes, and the origin gathers them into fragments for viewers.
-By calculation that adds 2% to the uplink at 2 Mbps. In MPEG-TS a picture is only known to be whole when the next begins, so the last one still waits.
-We did not guess its end from the packet's filling, because a wrong guess would damage a picture without any crash.
+A kill lost three kinds of picture.
+
+**Up to three waited to share a fragment.** The sender now writes each as it comes, and the origin gathers them into fragments for viewers. By calculation that adds 2% to the uplink at 2 Mbps.
+
+**An encoder that was ahead of real time was held back in memory,** for up to 32 MiB.
+
+| Design | Result |
+| --- | --- |
+| Log the raw bytes, and parse them again after a crash | Not built. It needs a second stored format, RTMP's state at each restart point, and a way to go on in the middle of a second. |
+| Read nothing ahead | Not built. An ffmpeg that has exited leaves megabytes in its socket, and those go with the process too. |
+| **Date each picture as if it had waited, write it at once, and hold it back in the spool** | Chosen. No format changes, and the dates are the same to 0.1 s. |
+
+A file of 25 s was sent at once, and the sender was killed after 8 s. All 750 frames were exported. At first they alternated with the next start's, since their dates lay in that one's time.
+So what an earlier start still held is now dated no later than this start.
+
+**In MPEG-TS the last picture waited for the next.** If its packet states a length, it is now written at once, and the recipe has ffmpeg state it.
+The longest packet so far still waits, because a muxer with a limit continues such a picture in another.
+
+What is left cannot be closed safely. Bytes in a pipe or a socket go with the process, and a kill can fall between any read and its write. None of the protocols lets an encoder keep a picture until it is stored.
+With no stated length, the packets of a whole picture are also the first packets of a longer one. Only decoding it would tell, and a wrong guess from the packet's filling would damage a picture without any crash.
+Pictures also wait up to 1 s for a new connection's first sound, because the format of that sound is written before them.
+
+## Drops that follow each other
+
+We had believed that drops add up until viewers have caught up, because the origin lets a backlog out at only 1.1 times the rate. That is wrong.
+The origin queues what the line brings, and goes on letting it out during the next drop. Its budget is above the stream's rate, so no picture leaves it later, for its age, than an earlier one came.
+
+These are eight drops of 4 s in a row, with the recipe, one origin and no added delay:
+
+| Line | Time between drops | The viewer's lag as the next begins (1.0 s when caught up) | Frames that it missed |
+| --- | --- | --- | --- |
+| 8 Mbps | 3.1 s | 1.8 to 2.0 s | 0 |
+| 8 Mbps | 6.1 s | 1.4 to 1.6 s | 0 |
+| 3 Mbps | 10.1 s | 1.0 to 1.1 s | 0 |
+
+Only the line's own backlog adds up. A line of k times the stream's rate needs 4/(k-1) s to make up a drop. If drops come sooner, it carries less than the stream,
+so the age of what arrives grows without bound. No program can then show every second within 8 s. The slicer's test has cases on both sides of that bound.

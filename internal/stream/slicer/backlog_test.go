@@ -15,23 +15,43 @@ type trouble struct {
 	speed, usual float64
 }
 
-// arrival returns when a tenth of a second of the stream is through the line, if it sets out at the given time.
-func (l trouble) arrival(at unit.Instant) unit.Instant {
+// sourceLine gives a line's speed so long after the start.
+type sourceLine interface {
+	speedAfter(time.Duration) float64
+}
+
+func (l trouble) speedAfter(d time.Duration) float64 {
+	if d >= l.from && d < l.from+l.length {
+		return l.speed
+	}
+	return l.usual
+}
+
+// recurring is a trouble that comes again as long after its end as it first came after the start.
+type recurring trouble
+
+func (l recurring) speedAfter(d time.Duration) float64 {
+	return trouble(l).speedAfter(d % (l.from + l.length))
+}
+
+// arrival returns when a tenth of a second of the stream is through a line, if it sets out at the given time.
+func arrival(line sourceLine, at unit.Instant) unit.Instant {
 	for left := 0.1; left > 0; at = at.Add(time.Millisecond) {
-		speed := l.usual
-		if since := at.Sub(began) - l.from; since >= 0 && since < l.length {
-			speed = l.speed
-		}
-		left -= speed / 1000
+		left -= line.speedAfter(at.Sub(began)) / 1000
 	}
 	return at
 }
 
 // send gives the rig so many seconds of a source that queues what its line cannot take, and waits when it is told to.
 func (r *rig) send(seconds int, line trouble, timed bool) {
+	r.take(seconds, timed, func(made unit.Instant) unit.Instant { return arrival(line, max(r.now, made)) })
+}
+
+// take gives the rig each tenth of a second once it has come.
+func (r *rig) take(seconds int, timed bool, comes func(made unit.Instant) unit.Instant) {
 	for tenth := range 10 * seconds {
 		made := began.Add(time.Duration(tenth) * time.Second / 10)
-		r.wait(line.arrival(max(r.now, made)).Sub(r.now))
+		r.wait(max(0, comes(made).Sub(r.now)))
 		if tenth%10 == 0 && timed {
 			r.Begin(r.now, Start{Keyframe: true, Made: made, After: time.Second})
 		} else if tenth%10 == 0 {
@@ -77,6 +97,24 @@ func TestEverySecondOfALateSourceIsShownOrArchivedWithItsTrueDate(t *testing.T) 
 			if age := r.now.Sub(r.chunks[len(r.chunks)-1].Time); age > 1200*time.Millisecond {
 				t.Errorf("%s, timed %v: the stream is still %v late", name, timed, age)
 			}
+		}
+	}
+}
+
+// The origin queues what a sender's line brings, so the wait for its budget does not hold that line up.
+func TestASendersDropsCostViewersNothingWhileItsLineCarriesTheStreamOnAverage(t *testing.T) {
+	const s, seconds = time.Second, 60
+	for line, allShown := range map[recurring]bool{
+		{1400 * time.Millisecond, 4 * s, 0, 4}: true, {3100 * time.Millisecond, 4 * s, 0, 4}: true, {8300 * time.Millisecond, 4 * s, 0, 1.5}: true,
+		{s, 4 * s, 0, 4}: false, {6 * s, 4 * s, 0, 1.5}: false,
+	} {
+		r, through := start(began, 1, usedNumber{}), began
+		r.take(seconds, true, func(made unit.Instant) unit.Instant {
+			through = arrival(line, max(through, made))
+			return through
+		})
+		if len(r.chunks)+len(r.unshown) != seconds || allShown != (len(r.unshown) == 0) {
+			t.Errorf("%+v: %d shown, and %d only archived", line, len(r.chunks), len(r.unshown))
 		}
 	}
 }
@@ -179,7 +217,7 @@ func TestABacklogThatOnlyTheBudgetHoldsIsPassedOver(t *testing.T) {
 	var through unit.Instant
 	for i := range 900 {
 		made := began.Add(time.Duration(i) * time.Second / 10)
-		through = line.arrival(max(through, made))
+		through = arrival(line, max(through, made))
 		if r.wait(max(0, through.Sub(r.now))); i%10 == 0 {
 			r.Begin(r.now, Start{Keyframe: true, Made: made, After: time.Second})
 		}
