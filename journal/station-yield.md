@@ -25,8 +25,7 @@ A fixed default limit was not built, since no figure suits both a 2 Mbps line an
 
 ## What it costs
 
-Alone on a clean line it gets about three quarters of the speed, and with 1% of random loss a third. Where the feed's own keyframes almost fill the modem's queue,
-it still costs a few frames. [The figures](../docs/figures.md#adding-beside-a-live-feed) have those cases.
+Alone on a clean line it gets about three quarters of the speed, and with 1% of random loss a third. [The figures](../docs/figures.md#adding-beside-a-live-feed) have those cases.
 
 ## Staying off the line around keyframes
 
@@ -42,3 +41,30 @@ These runs are 30 s of a real `add` and a real SRT feed of 0.9 Mbps, on a line o
 
 So it saves about two thirds of the dropped packets, and does not close the bug. SRT's latency was 250 ms, which leaves little time for a repair at 150 ms.
 Alone on 20 Mbps it got 16.1, 14.4 and 13.4 Mbps, beside 16.0, 14.4 and 14.4 before. On Wi-Fi, whose jitter can pass for keyframes, it has not been measured. It pauses for at most 28% of the time.
+
+## Letting the feed repair what is dropped
+
+An upload cannot learn that a queue is short before something has overflowed it. So some of the feed's packets will be dropped, and the question is why that costs frames.
+RTMP and `umbra send` send them again for as long as it takes. SRT gave up after 250 ms, which is less than one repair takes on a long path.
+
+Two things changed. The origin times each SRT caller's handshake, and waits 250 ms and five of those round trips, up to 3 s.
+And an upload that loses a packet behind a queue slows to a tenth for two round trips, since the feed hears of its own losses at the same moment.
+
+Each run is 40 s of a real `add` beside a real ffmpeg of 0.9 Mbps, with the address that the origin prints. The machine had a load of 50 to 90.
+The cells count the frames of 1,200 that were missing or spoilt in `export`, so one lost packet can count for up to 30.
+
+| Line, queue and round trip | Before | Only the upload's pause | Only a longer wait (four round trips, up to 1.8 s) | Both, as chosen |
+| --- | --- | --- | --- | --- |
+| 2 Mbps, 55 ms, 150 ms | 30, 0, 0, 0 | 0, 30, 30 | 14, 0, 0 | 0, 0, 0 |
+| 2 Mbps, 55 ms, 600 ms | 171, 153, 23, 29 | 24, 51, 66 | 12, 30, 0 | 0, 0, 0 |
+| 10 Mbps, 20 ms, 40 ms | 0, 0, 0 | Not run | Not run | 0, 0 |
+
+We had expected the longer wait to be enough. A trace showed the upload overflowing the queue for over a second, so that the repairs were dropped too.
+
+The wait makes an SRT feed later by five round trips, and that counts toward its age. On the line of 10 Mbps, `add` got 5.2 and 5.7 Mbps, beside 5.4 to 7.4 before. On the narrow lines it got about the same as before.
+
+| Not built | Why |
+| --- | --- |
+| The origin tells the station of the feed's losses, and it halves its rate | The frames are lost by then. |
+| One latency of over 1 s for all | Every near encoder would pay for the far ones. |
+| `add` waits while an SRT feed comes from its address | Raw frames could not be added during the show, and two sites can share an address. |

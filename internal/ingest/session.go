@@ -58,6 +58,8 @@ type session struct {
 	bytes    *readAhead
 	// recording says that the input is a file, whose pictures get no older by waiting.
 	recording bool
+	// repairWait is how long the protocol has held each picture because its encoder is far away.
+	repairWait time.Duration
 	// unaired is how much video was left when the origin hung up, and wasOnAir says that the last picture before it was on air.
 	unaired  media.Ticks
 	wasOnAir bool
@@ -255,6 +257,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	if !s.recording {
 		held, unread = s.bytes.heldBefore(made), s.bytes.came.unread
 		s.judgeHold(now, held+unread)
+		held += s.repairWait
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)

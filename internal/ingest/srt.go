@@ -15,10 +15,6 @@ import (
 	"umbra/internal/base/wait"
 )
 
-// srtLatency is how long a lost packet is waited for, unless the encoder asks for more. The library follows the encoder's
-// clock, but corrects for it only every 10 to 20 s. SRT's usual 120 ms leaves too little for what builds up in between.
-const srtLatency = 250 * time.Millisecond
-
 // srtBufferBytes is the room asked of the system for packets that come while the origin does not run.
 // Linux grants at most net.core.rmem_max.
 const srtBufferBytes = 4 << 20
@@ -29,15 +25,17 @@ const rebindWait = 100 * time.Millisecond
 // SRTListener takes MPEG-TS from SRT callers. The stream key is the passphrase, which also encrypts
 // the stream; for encoders that cannot encrypt, it may be in the stream id instead.
 type SRTListener struct {
-	in      *Ingest
-	addr    net.Addr
-	ln      srt.Listener // owned by Serve
-	drainer *drainer
+	in        *Ingest
+	addr      net.Addr
+	ln        srt.Listener // owned by Serve
+	drainer   *drainer
+	greetings *greetings
 }
 
 // ListenSRT binds a UDP address. The caller must go on to call Serve, which releases it.
 func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
-	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil), limit: srt.DefaultConfig().PeerIdleTimeout}}
+	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil), limit: srt.DefaultConfig().PeerIdleTimeout + mostSRTLatency}}
+	l.greetings = &greetings{Logger: l.drainer}
 	resolved, err := net.ResolveUDPAddr("udp", addr) // the library takes no names
 	if err == nil {
 		l.ln, err = l.bind(resolved)
@@ -51,7 +49,7 @@ func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
 
 func (l *SRTListener) bind(addr net.Addr) (srt.Listener, error) {
 	config := srt.DefaultConfig()
-	config.ReceiverLatency, config.Logger, config.ListenerControl = srtLatency, l.drainer, prepareSocket
+	config.ReceiverLatency, config.Logger, config.ListenerControl = leastSRTLatency, l.greetings, prepareSocket
 	return srt.Listen("srt", addr.String(), config)
 }
 
@@ -109,6 +107,8 @@ func (l *SRTListener) accept(ctx context.Context) error {
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
+		latency := latencyFor(l.greetings.roundTrip(req))
+		setLatency(req, latency)
 		src := source{"SRT", req.RemoteAddr().String()}
 		input := l.in.admit(src, func(i *input) bool { return i.admits(req) })
 		if input == nil {
@@ -132,7 +132,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			defer done()
 			session := input.newSession(ctx, src, func() { conn.Close() })
 			session.key = input.key()
-			session.pace.reconnects = true
+			session.pace.reconnects, session.repairWait = true, latency-leastSRTLatency
 			session.readTS(stream)
 		})
 	}

@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"bytes"
 	"encoding/binary"
-	"net"
 	"testing"
 	"time"
 
@@ -13,44 +11,19 @@ import (
 // slowClockLine passes SRT on to addr. It sets the caller's clock back by drift after half a second,
 // and from then on loses the first copy of every 20th data packet.
 func slowClockLine(t *testing.T, addr string, drift time.Duration) string {
-	near, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	far, err := net.Dial("udp", addr)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { near.Close(); far.Close() })
-	go func() {
-		const stampAt, repeated = 8, 1 << 26
-		packet, last := make([]byte, 2000), uint32(0)
-		for first := true; ; first = false {
-			n, caller, err := near.ReadFrom(packet)
-			if err != nil {
-				return
-			} else if first {
-				go func() {
-					back := make([]byte, 2000)
-					for n, err := far.Read(back); err == nil; n, err = far.Read(back) {
-						near.WriteTo(back[:n], caller)
-					}
-				}()
-			}
-			// The clock stands still until it has lost the whole drift.
-			if stamp := binary.BigEndian.Uint32(packet[stampAt:]); stamp > 500_000 {
-				last = max(500_000, stamp-min(stamp, uint32(drift.Microseconds())))
-				binary.BigEndian.PutUint32(packet[stampAt:], last)
-			}
-			isData, isRepeat := packet[0] < 0x80, binary.BigEndian.Uint32(packet[4:])&repeated != 0
-			if again := bytes.Clone(packet[:n]); isData && isRepeat {
-				time.AfterFunc(30*time.Millisecond, func() { far.Write(again) }) // a repair takes a round trip
-			} else if last == 0 || !isData || binary.BigEndian.Uint32(packet)%20 != 0 {
-				far.Write(packet[:n])
-			}
+	const stampAt = 8
+	var last uint32
+	return srtLine(t, addr, func(packet srtPacket) (delay time.Duration, lost bool) {
+		// The clock stands still until it has lost the whole drift.
+		if stamp := binary.BigEndian.Uint32(packet[stampAt:]); stamp > 500_000 {
+			last = max(500_000, stamp-min(stamp, uint32(drift.Microseconds())))
+			binary.BigEndian.PutUint32(packet[stampAt:], last)
 		}
-	}()
-	return near.LocalAddr().String()
+		if packet.isData() && packet.isRepeat() {
+			return 30 * time.Millisecond, false // a repair takes a round trip
+		}
+		return 0, last != 0 && packet.isData() && packet.number()%20 == 0
+	})
 }
 
 // The drift is that of an hour at 100 ppm, and is more than the latency could hide.

@@ -80,7 +80,7 @@ func (p *Pacer) rate() unit.Rate {
 	if p.yields {
 		// A braked upload takes few samples, so it assumes that the queue is draining.
 		queue := p.queue - p.sampled.Sub(p.queueAt)/4
-		return min(max(p.yielder.braked(queue, p.roundTrip), leastPieceRate*unit.Rate(max(p.pieces, 1))), p.limit)
+		return min(max(p.yielder.braked(p.sampled, queue, p.roundTrip), leastPieceRate*unit.Rate(max(p.pieces, 1))), p.limit)
 	}
 	return p.limit
 }
@@ -143,7 +143,10 @@ func (p *Pacer) sample(now time.Time) {
 		base := p.base(now, path)
 		if sent, lost := float64(path.Sent-old.Sent), max(float64(path.Lost)-float64(old.Lost), 0); known {
 			p.report.loss += (lost - p.report.loss*sent) / (lossMemory + sent)
-			p.report.lost = p.report.lost || lost > 0
+			if lost > 0 {
+				p.report.lost = true
+				p.yielder.noteLoss(now, path.LatestRTT-base, base)
+			}
 		}
 		// A packet may bring no new measurement, and an old one would hide a queue.
 		if queue := path.LatestRTT - base; known && path.LatestRTT != old.LatestRTT {

@@ -30,6 +30,8 @@ const (
 	// the way, and count only if they are over heavyLoss of all, as at a policer.
 	lossQueue, heavyLoss, lossCut = 4 * time.Millisecond, 0.05, 0.7
 	leastRate                     = 100 * unit.Kbps
+	// A feed hears of an overflow when the upload does, and then sends its lost packets again. It gets the line for repairTrips round trips.
+	repairTrips = 2
 )
 
 // lineReport is what the connections showed during one period.
@@ -49,6 +51,8 @@ type yielder struct {
 	starting bool
 	grown    int           // periods in a row in which the rate grew
 	wary     time.Duration // how much longer
+	// repairsEnd is the end of the last pause for a feed's repairs.
+	repairsEnd time.Time
 }
 
 func newYielder() yielder { return yielder{rate: startRate, starting: true} }
@@ -59,8 +63,18 @@ func (y *yielder) allowed() time.Duration {
 
 // braked is the rate to send at while the line's queue is that long.
 // The brake acts a round trip late, so on a long path it must be gentler, or the rate would swing.
-func (y *yielder) braked(queue, roundTrip time.Duration) unit.Rate {
+func (y *yielder) braked(now time.Time, queue, roundTrip time.Duration) unit.Rate {
+	if now.Before(y.repairsEnd) {
+		return y.rate.Times(brakeFloor)
+	}
 	return y.rate.Times(min(max(1-float64(queue-y.allowed())/float64(max(brakeSpan, roundTrip/2)), brakeFloor), 1))
+}
+
+// noteLoss takes word that a packet was lost while the queue was so long. Losses from before the last pause begin no other.
+func (y *yielder) noteLoss(now time.Time, queue, roundTrip time.Duration) {
+	if queue > y.allowed() && now.After(y.repairsEnd.Add(roundTrip)) {
+		y.repairsEnd = now.Add(repairTrips * roundTrip)
+	}
 }
 
 // period is how long to measure before the next call of observe.

@@ -1,12 +1,10 @@
 package upload
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
 )
 
 // share plays an upload beside a feed on one line, a millisecond at a time. The feed sends a fifth of
@@ -25,8 +23,11 @@ func share(line, feed unit.Rate, roundTrip, room time.Duration) (got unit.Rate, 
 		if q, ok := seen[now]; ok {
 			known, report.lost = q, report.lost || q == room
 			beat.observe(began.Add(now-roundTrip-q), q)
+			if q == room {
+				y.noteLoss(began.Add(now), q, roundTrip)
+			}
 		}
-		rate := y.braked(known, roundTrip)
+		rate := y.braked(began.Add(now), known, roundTrip)
 		if beat.pause(began.Add(now)) > 0 {
 			rate = 0
 		}
@@ -78,12 +79,26 @@ func TestAnUploadLeavesRoomForAKeyframeThatAlmostFillsTheQueue(t *testing.T) {
 	}
 }
 
-func TestAnUploadLeavesRoomForAKeyframeOnALongPath(t *testing.T) {
-	var seen error
-	if _, _, cut := share(2*unit.Mbps, 900*unit.Kbps, 600*time.Millisecond, 100*time.Millisecond); cut > 0 {
-		seen = fmt.Errorf("%d of 60 keyframes were cut short", cut)
+// The upload cannot know of a keyframe before it has met one. SRT repairs that one, as TestSRTRepairsKeyframesThatAreCutShortOnALongPath shows.
+func TestAnUploadCutsOnlyOneKeyframeShortOnALongPath(t *testing.T) {
+	if _, _, cut := share(2*unit.Mbps, 900*unit.Kbps, 600*time.Millisecond, 100*time.Millisecond); cut > 1 {
+		t.Errorf("%d of 60 keyframes were cut short", cut)
 	}
-	knownbug.Open(t, "If a live feed's keyframes almost fill the modem's queue and the round trip is long, add on the same line can cost that feed a few frames.", seen)
+}
+
+func TestAnUploadLeavesTheLineToAFeedsRepairsAfterAnOverflow(t *testing.T) {
+	const roundTrip, full = 600 * time.Millisecond, 55 * time.Millisecond
+	y, now := newYielder(), time.Unix(1e9, 0)
+	y.noteLoss(now, 0, roundTrip)
+	if got := y.braked(now, 0, roundTrip); got != y.rate {
+		t.Errorf("a loss with no queue has left it %v", got)
+	}
+	y.noteLoss(now, full, roundTrip)
+	y.noteLoss(now.Add(roundTrip), full, roundTrip)
+	during, after := y.braked(now.Add(roundTrip), 0, roundTrip), y.braked(now.Add(repairTrips*roundTrip), 0, roundTrip)
+	if during > y.rate/5 || after != y.rate {
+		t.Errorf("of %v it sends %v during the repairs, and %v after them", y.rate, during, after)
+	}
 }
 
 func TestOnlyLossAtAQueueOrHeavyLossSlowsAnUpload(t *testing.T) {
