@@ -23,6 +23,9 @@ func (p *process) tracePacket(direction string, packet *wire.Packet) {
 	if far, ok := p.host.hostAt(packet.Addr); ok {
 		other = fmt.Sprint("p", p.host.sim.hostSpecs[far].newest)
 	}
+	if packet.Picture == chunk.Small {
+		direction = "SMALL " + direction
+	}
 	if d := packet.Data; packet.Msg == nil {
 		p.trace("%s %s #%d Data %v [%d+%d of %d] head %v", direction, other, packet.Num, d.Pos, d.First, d.Count, d.Total, d.Head)
 		return
