@@ -135,6 +135,7 @@ func (s *search) consider(offers ...wire.Offer) {
 		unwanted := o.ID == u.node.ID || u.indoors.bars(s) || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
 		unwanted = unwanted || (atOrigin || slices.Contains(u.node.Conns.Origins, o.Via)) && s.intent != wire.Climb && u.asker.sparesOrigin()
 		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o, len(s.queue)) {
+			s.queue = slices.DeleteFunc(s.queue, func(old wire.Offer) bool { return old.ID == o.ID && !o.ID.IsZero() })
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
 			s.markTried(o.ID)
@@ -228,16 +229,39 @@ func (s *search) dialMore(now unit.Instant) {
 		room += 2
 	}
 	for _, a := range s.attempts {
-		if stalled := a.unanswered(now) || a.requests > 1 && a.granted == 0 || now >= s.hedgeAt(&a); !stalled {
+		if !s.stalled(now, &a) {
 			room--
 		}
 	}
 	for ; room > 0 && len(s.queue) > 0 && len(s.attempts) < maxAttempts; room-- {
-		c := s.u.node.Conns.Dial(now, s.queue[0])
-		if s.queue = slices.Delete(s.queue, 0, 1); c != nil {
-			l := &link{Conn: c}
-			c.Role, s.attempts = l, append(s.attempts, attempt{link: l, began: now})
-		}
+		s.dial(now, 0)
+	}
+	if s.intent == wire.Need {
+		s.dialPastBrowsers(now)
+	}
+}
+
+// dialPastBrowsers keeps one attempt on a program going. A dial to a browser takes seconds, which a viewer in need cannot wait out.
+func (s *search) dialPastBrowsers(now unit.Instant) {
+	quick := func(o wire.Offer) bool { return !o.Features.Has(wire.Browser) }
+	busy := slices.ContainsFunc(s.attempts, func(a attempt) bool { return quick(a.link.Peer) && !s.stalled(now, &a) })
+	if i := slices.IndexFunc(s.queue, quick); i >= 0 && !busy && len(s.attempts) < 2*maxAttempts {
+		s.dial(now, i)
+	}
+}
+
+// stalled reports whether an attempt has taken so long that it holds up no other.
+func (s *search) stalled(now unit.Instant, a *attempt) bool {
+	return a.unanswered(now) || a.requests > 1 && a.granted == 0 || now >= s.hedgeAt(a)
+}
+
+// dial begins an attempt on the i-th candidate.
+func (s *search) dial(now unit.Instant, i int) {
+	c := s.u.node.Conns.Dial(now, s.queue[i])
+	s.queue = slices.Delete(s.queue, i, i+1)
+	if c != nil {
+		l := &link{Conn: c}
+		c.Role, s.attempts = l, append(s.attempts, attempt{link: l, began: now})
 	}
 }
 
