@@ -27,6 +27,9 @@ func (v *Viewer) StandInFor(now unit.Instant, full *Viewer) {
 	v.up.ExemptFromWitnessing() // the origins choose between themselves by the full picture
 }
 
+// StandsIn tells the small picture's viewer whether the process has played the full picture and is losing it against its will.
+func (v *Viewer) StandsIn(standsIn bool) { v.up.StandsIn(standsIn) }
+
 // HasSmall says whether the viewer can turn to the small picture. small is its node in that tree, or nil.
 func (v *Viewer) HasSmall(has bool, small *Viewer) {
 	width := upstream.UnknownWidth

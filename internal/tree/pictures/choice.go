@@ -115,7 +115,9 @@ func (v *Viewer) choose(now unit.Instant) {
 	if v.small != nil {
 		small = v.viewer
 		small.StandInFor(now, v.Full)
-		v.screen.need(v.lacksFull(now) || v.screen.awaitsKeyframe())
+		lacking := v.lacksFull(now)
+		small.StandsIn(lacking && v.screen.admitted && !v.saving() && !v.cfg.Keeper && v.screen.fullState != playout.Ended)
+		v.screen.need(lacking || v.screen.awaitsKeyframe())
 	}
 	v.Full.HasSmall(v.Full.HearsOfSmall() && !v.cfg.Keeper, small)
 	c := &v.choice

@@ -61,12 +61,14 @@ func (e eye) Play(c *chunk.Chunk) {
 	}
 }
 
-func newHome(t *testing.T, rate unit.Rate) *home {
+func newHome(t *testing.T, rate unit.Rate) *home { return newHomeUnder(t, rate, 20*unit.Mbps) }
+
+func newHomeUnder(t *testing.T, rate, originUpload unit.Rate) *home {
 	t.Parallel()
 	h := &home{T: t, now: unit.Instant(1_800_000_000 * time.Second), rate: rate, seconds: map[uint64]chunk.Picture{}}
 	h.above, h.below = newOutbox(1, "203.0.113.1:7000"), newOutbox(2, "203.0.113.2:7000")
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	cfg := tree.Config{Self: h.above.id, Origins: []netip.AddrPort{h.above.addr}, Verifier: chunk.NewVerifier(key.Public().(ed25519.PublicKey)), Upload: 20 * unit.Mbps}
+	cfg := tree.Config{Self: h.above.id, Origins: []netip.AddrPort{h.above.addr}, Verifier: chunk.NewVerifier(key.Public().(ed25519.PublicKey)), Upload: originUpload}
 	h.origin = NewOrigin(h.now, failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 		Config: cfg, Key: key, Rate: fullRate, SmallRate: smallRate, Began: h.now, Reserve: func(uint64) {},
 	}}, h.above)

@@ -20,6 +20,8 @@ type claim struct {
 	trustedSince unit.Instant
 	roundTrip    time.Duration // the mean, to peers that were not chosen for being near
 	roundTrips   int
+	// standsIn says that this is the small picture's node of a viewer that is losing the full one.
+	standsIn bool
 }
 
 func (c *claim) noteRoundTrip(rtt time.Duration) {
@@ -41,6 +43,12 @@ func (c *claim) newcomer() bool {
 	state := c.u.player.State()
 	return state == playout.Joining || state == playout.Queued
 }
+
+// joiner reports whether the node must wait behind those who are watching. A viewer that is losing the full picture is one of those in both trees.
+func (c *claim) joiner() bool { return c.newcomer() && !c.standsIn }
+
+// StandsIn says whether the viewer is losing the full picture, so that it depends on u, which gets the small one.
+func (u *Upstream) StandsIn(standsIn bool) { u.claim.standsIn = standsIn }
 
 // age returns how long the node has been playing and has not failed its children.
 // Time in the queue does not count, so that it gives no seniority over those who were watching.

@@ -199,12 +199,17 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 	// One that is still fed first tries the places that its parent has named, because it frees a slot for the one that it takes.
 	moving := f.intent == wire.Displaced && trouble == healthy && len(f.attempts)+len(f.queue) > 0
 	lost := f.cutOff() && !moving && u.node.Position.Short != 0 || u.parent.link == nil && u.player.Want(now) == 0
-	if u.claim.newcomer() && lost && u.down.Children.Len() == 0 && !f.hasAsked() && f.intent != wire.Join {
+	if u.claim.joiner() && lost && u.down.Children.Len() == 0 && !f.hasAsked() && f.intent != wire.Join {
 		f.clearQueue()
 		f.intent, f.began = wire.Join, now
 	}
+	exhausted := len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) })
+	// A permit is the quickest way to the small picture. But a viewer that has been watching does not queue for one.
+	if f.intent == wire.Join && exhausted && u.claim.standsIn && u.asker.answered {
+		f.intent, f.retryAt = wire.Need, now
+	}
 	if f.intent == wire.Join {
-		if len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) }) {
+		if exhausted {
 			u.asker.askSoon(now)
 		}
 		return now.Add(time.Second)
@@ -333,7 +338,7 @@ func (f *finder) cutOff() bool {
 func (f *finder) inNeed(now unit.Instant) bool {
 	u := f.u
 	switch {
-	case u.claim.newcomer():
+	case u.claim.joiner():
 		return false
 	case f.cutOff() && now.Sub(f.began) >= tuning.NeedAfter+tuning.MoveTrips*u.line.distance():
 		return true

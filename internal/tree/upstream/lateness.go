@@ -45,5 +45,6 @@ func (l *lateness) advance(now unit.Instant) {
 
 // holds reports whether a joiner must wait for those who are watching.
 func (l *lateness) holds() bool {
-	return l.u.node.Bulletins.Newest.Late && l.u.counter.person && l.u.node.SafeSlots() == 0 && !l.u.indoors.fed
+	u := l.u
+	return u.node.Bulletins.Newest.Late && u.claim.joiner() && u.counter.person && u.node.SafeSlots() == 0 && !u.indoors.fed
 }

@@ -34,6 +34,9 @@ type refuge struct {
 func (f *finder) seekRefuge(now unit.Instant) {
 	u, r := f.u, &f.refuge
 	lateness := u.player.Lateness(now)
+	if u.claim.standsIn {
+		lateness = min(lateness, u.twin.player.Lateness(now))
+	}
 	urgent := f.cutOff() && lateness > refugeAfter || lateness > tuning.LeafLateness
 	if u.node.Small() && !nat.NeedsOpen(new(u.node.Conns.NAT.Self())) {
 		urgent = urgent && lateness > othersRefugeAfter

@@ -58,6 +58,14 @@ func (s *spacing) arrived(now unit.Instant, p *wire.Packet) {
 	s.seen, s.close, s.sampledFrom, s.since = 0, 0, s.since, 0
 }
 
+// acquitWideLine forgets that the downlink seemed full, if the small picture is all that it carries and comes in bursts as fast as the full one.
+// The queue is then at the parent, and a viewer that blamed its own line would stay there however late it got.
+func (u *Upstream) acquitWideLine() {
+	if u.shortfall.spacing.width == MayBeWide && u.twin.parent.link == nil {
+		u.downlink.fullAt = 0
+	}
+}
+
 // Width returns what this stream has shown of whether the line carries one of the given rate.
 func (u *Upstream) Width(rate unit.Rate) Width {
 	s, l := &u.shortfall.spacing, u.parent.link

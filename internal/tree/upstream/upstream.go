@@ -134,6 +134,7 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	case nil:
 		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
 		if u.node.Small() {
+			u.acquitWideLine()
 			u.twin.downlink.alsoCarried(p.Size())
 			u.twin.shortfall.alsoCarried(now, p.Size())
 		}
@@ -204,7 +205,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		if intent == wire.Join {
 			m.Played = u.player.Played
 		}
-		m.MaySkip, m.Permit, m.Newcomer = u.finder.maySkip(now), l.Peer.Permit, u.claim.newcomer()
+		m.MaySkip, m.Permit, m.Newcomer = u.finder.maySkip(now), l.Peer.Permit, u.claim.joiner()
 		if intent == wire.Need && l.Peer.ID == u.node.Conns.OriginID {
 			m.Ticket = u.parent.ticket
 		}
