@@ -53,3 +53,34 @@ func TestALoweredLimitHoldsAtOnce(t *testing.T) {
 	relay.Node.(*tree.Viewer).SetMaxUpload(w.now, leafUpload)
 	w.expectWithin(relay, leafUpload, func(int) {})
 }
+
+func TestAnOriginsArchiveMakesWayForItsAnswers(t *testing.T) {
+	t.Parallel()
+	const step = 10 * time.Millisecond
+	w := newInternet(t)
+	origin := w.hosts[0]
+	origin.config.Upload = 10 * unit.Mbps
+	w.startOrigin(false)
+	w.pass(3 * time.Second)
+	var sent []int
+	archived := 0
+	for i := range 500 {
+		sent = append(sent, origin.Status(w.now).Counters.SentBytes+archived)
+		if bytes, most := sent[i]-sent[max(0, i-100)], origin.config.Upload.Bytes(time.Second); bytes > most {
+			t.Fatalf("it sent %d bytes in a second, and may send %d", bytes, most)
+		}
+		for j := 0; j < 20 && i >= 150; j++ {
+			from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(j), byte(i >> 8), byte(i)}), 7000)
+			for _, msg := range []wire.Message{&wire.Ask{Version: wire.Version, WantsTime: true}, &wire.Ask{Version: wire.Version, Purpose: wire.ToReattach}, &wire.AskNotes{}, &wire.Dial{}} {
+				origin.Receive(w.now, &wire.Packet{Addr: from, Remote: 1, Peer: identity.ID{Name: 1}, Msg: msg})
+			}
+		}
+		bytes := origin.SpareRate().Bytes(step)
+		origin.Charge(w.now, bytes)
+		archived += bytes
+		w.pass(step)
+	}
+	if least := origin.config.Upload.Bytes(250 * step); archived < least {
+		t.Errorf("the archive sent %d bytes, which is under half of the upload", archived)
+	}
+}

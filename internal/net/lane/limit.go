@@ -12,6 +12,8 @@ const (
 	windowCells = int64(time.Second/windowStep) + 1
 	// ownBytes of each second are left for the messages that keep a peer's own stream coming.
 	ownBytes = 3000
+	// The archive gives way once the last second has used declaredFill of a declared upload. Messages do not wait, so they need the rest.
+	declaredFill = 0.95
 )
 
 // window counts the bytes of the last second.
@@ -52,7 +54,7 @@ const (
 	Bulk                   // the stream and the archive
 )
 
-// spending returns the counts under the user's limit, which must be set.
+// spending returns the counts since the user's limit last changed.
 func (u *Uplink) spending() *spent {
 	if u.spent == nil || u.spent.limit != u.Limit {
 		u.spent = &spent{limit: u.Limit}
@@ -71,10 +73,10 @@ func (u *Uplink) Allows(now unit.Instant, kind Traffic, bytes int) bool {
 	return u.spending().all.bytes(now)+bytes <= u.Limit.Bytes(time.Second)
 }
 
-// Spend counts bytes that have been sent against the user's limit.
+// Spend counts bytes that have been sent against the user's limit, or against a declared upload.
 func (u *Uplink) Spend(now unit.Instant, kind Traffic, bytes int) {
 	u.processor.sentBytes += bytes
-	if u.Limit == 0 {
+	if u.Limit == 0 && !u.declared {
 		return
 	}
 	s := u.spending()
@@ -89,6 +91,11 @@ func (u *Uplink) AllowedAt(now unit.Instant, bytes int) unit.Instant {
 		return now
 	}
 	return now.Add(windowStep)
+}
+
+// NearlySpent reports whether the last second has used nearly all of a declared upload.
+func (u *Uplink) NearlySpent() bool {
+	return u.declared && u.spending().all.sum > u.measured.Times(declaredFill).Bytes(time.Second)
 }
 
 // BesideMessages returns r, or what the user's limit leaves beside the peer's messages if that is less. It is never zero.

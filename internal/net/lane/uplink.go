@@ -56,7 +56,7 @@ type Uplink struct {
 	unsure             bool         // the other transfer may be in a child's home
 	pacer              pacer
 	processor          processor
-	spent              *spent // nil until there has been a limit
+	spent              *spent // nil until there has been a limit or a declared upload
 
 	// What the last look at the paths found, and when the next may be.
 	atFault   bool

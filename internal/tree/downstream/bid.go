@@ -47,7 +47,7 @@ func (b *bid) judge() (ledger.Terms, *child) {
 		return ledger.OnCredit, nil
 	case moving > b.movesAtOnce() || !b.mayContest():
 		return ledger.Refused, nil
-	case b.room() < 0 && b.adoptee() != nil:
+	case b.room() < 0 && book.Fits() && b.adoptee() != nil:
 		return ledger.Adopting, b.adoptee()
 	case b.Lead > 0: // the asker is still being fed, so it takes nothing from anyone
 		return ledger.Refused, nil

@@ -171,6 +171,7 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 func (d *Downstream) Closed(c *conn.Conn) {
 	if l, ok := c.Role.(*link); ok && l.child != nil {
 		d.Children.remove(l.child)
+		d.node.Account.Ledger.Reassign()
 	}
 }
 
@@ -258,10 +259,10 @@ func (d *Downstream) DropAll(now unit.Instant) {
 }
 
 // ArchiveShare returns what the archive may send now, out of an uplink of the given capacity: little
-// while slices are waiting, and nearly all of it in the pauses between them.
+// while slices are waiting or messages have filled a declared upload, and nearly all of it otherwise.
 func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
 	share := tuning.ArchiveFill
-	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) {
+	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) || d.node.Uplink.NearlySpent() {
 		share = tuning.ArchiveFloor
 	}
 	return d.node.Uplink.BesideMessages(max(capacity.Times(share), tuning.ArchiveTrickle))

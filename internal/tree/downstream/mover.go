@@ -167,7 +167,11 @@ func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	l, n := &ch.lease, mv.node
 	l.SetSilent(l.Silent() || ch.dormant(now))
-	if l.State() == ledger.Pressed && !mv.source.Flowing(now) {
+	switch {
+	case l.State() != ledger.Pressed:
+	case n.Rounds.Since(now) >= 2*tuning.SlowRound: // this node was frozen, so the child has not searched while it was fed
+		l.Extend(max(0, l.MoveTime-l.Left(now)))
+	case !mv.source.Flowing(now):
 		l.Extend(n.Rounds.Since(now)) // the child costs nothing then, and the whole tree may be waiting for the stream
 	}
 	switch {

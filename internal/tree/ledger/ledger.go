@@ -103,10 +103,15 @@ func (b *Ledger) review(now unit.Instant) {
 	}
 }
 
-// reprieve lets those that must go stay, highest first, while the budget feeds them without credit.
-// One that has found no place also stays if it has come to outweigh a sibling, which then goes instead.
-func (b *Ledger) reprieve(now unit.Instant) {
-	mayStay := func(l *Lease) bool { return l.MustGo() && !l.silent && (l.rank.Claim != Joining || l.rank.Size > 1) }
+// Reassign gives the room of a child that has just gone to those that were told to go. By the next Settle, another account could have given it to a newcomer.
+// Even a joiner whose trial has failed gets it, because the child may have gone to hang below that joiner.
+func (b *Ledger) Reassign() {
+	b.keepThoseThatFit(func(l *Lease) bool { return l.state == Pressed && !l.silent })
+	b.recount()
+}
+
+// keepThoseThatFit lets the leases that match stay, highest first, while the budget feeds them without credit.
+func (b *Ledger) keepThoseThatFit(mayStay func(*Lease) bool) {
 	var toStay shortlist
 	for b.anyTold() {
 		sum := b.sum()
@@ -118,6 +123,12 @@ func (b *Ledger) reprieve(now unit.Instant) {
 		}
 		l.Keep()
 	}
+}
+
+// reprieve lets those that must go stay if they fit. One that has found no place also stays if it has come to outweigh a sibling, which then goes instead.
+func (b *Ledger) reprieve(now unit.Instant) {
+	mayStay := func(l *Lease) bool { return l.MustGo() && !l.silent && (l.rank.Claim != Joining || l.rank.Size > 1) }
+	b.keepThoseThatFit(mayStay)
 	for _, a := range b.accounts {
 		l := b.highest(func(l *Lease) bool { return l.account == a && mayStay(l) })
 		if l == nil || l.Left(now) > 0 {
@@ -166,11 +177,14 @@ func (a *Account) nextToGo() *Lease {
 	return cmp.Or(b.lowest(func(l *Lease) bool { return l.account == a && l.rank.Claim == Joining && l.booked() }), viewer)
 }
 
-// noteGone marks the accounts whose upload has really gone: they have fewer slots than at one of their grants, because the budget has fallen.
+// noteGone marks the accounts whose upload has really gone: they have fewer slots than at one of their grants, and the
+// budget of that time would feed one more. A slot that has gone to another account does not count, whatever the budget has done.
 func (b *Ledger) noteGone() {
 	for _, a := range b.accounts {
+		others := b.sum().cost - a.Cost*unit.Rate(a.Booked())
+		slots := func(budget unit.Rate) unit.Rate { return (budget - others) / max(1, a.Cost) }
 		a.gone = !b.Budget.Unsure && slices.ContainsFunc(b.leases, func(l *Lease) bool {
-			return l.account == a && a.Slots < l.fitted && (b.Budget.Rate < l.budget || b.Budget.Most < l.fitted)
+			return l.account == a && a.Slots < l.fitted && (slots(b.Budget.Rate) < slots(l.budget) || b.Budget.Most < l.fitted)
 		})
 	}
 }

@@ -315,3 +315,30 @@ func checkEviction(t *rapid.T, b *Ledger, l *Lease, searched bool) {
 		}
 	}
 }
+
+func TestADipThatCostsNoSlotEvictsNobodyUnsearched(t *testing.T) {
+	b, full, small := uplink(6200 * unit.Kbps)
+	full.grant(start, viewer(1, time.Hour))
+	full.grant(start, viewer(1, time.Minute))
+	b.setRate(6100 * unit.Kbps)
+	small.grant(start, viewer(1, 0))
+	full.Slots = 2
+	full.grant(start, viewer(9, 0))
+	b.Settle(start)
+	expect(t, b.leases, Held, Pressed, Held, Held)
+}
+
+func TestFreedRoomGoesAtOnceToAChildThatWasToldToGo(t *testing.T) {
+	b, a, _ := uplink(2 * unit.Mbps)
+	leaf := a.grant(start, viewer(1, time.Hour))
+	joiner := adopt(start, leaf, Rank{Claim: Joining, Slots: 4})
+	joiner.Press(start)
+	b.Reassign()
+	expect(t, b.leases, Held, Pressed)
+	leaf.End()
+	b.Reassign()
+	expect(t, b.leases, Held)
+	if a.Counted() != 1 {
+		t.Error("the other picture may give the room away")
+	}
+}
