@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
@@ -150,11 +151,22 @@ func (t *Table) client(from netip.AddrPort, m wire.Message) *Conn {
 	dialledHere := func(c *Conn) bool { return c.state == open && !c.outgoing && !c.Indoors() }
 	switch m := m.(type) {
 	case *wire.Introduce:
-		return t.FindFrom(m.Target, dialledHere)
+		return t.lastHeard(m.Target, dialledHere)
 	case *wire.Signal:
 		return t.findAt(from.Addr(), func(c *Conn) bool { return m.To.IsValid() && c.Peer.Addr == from && dialledHere(c) })
 	}
 	return nil
+}
+
+// lastHeard is FindFrom for the connection that was heard last. One from before the peer restarted stays open for seconds, and leads nowhere.
+func (t *Table) lastHeard(peer identity.ID, match func(*Conn) bool) (newest *Conn) {
+	t.FindFrom(peer, func(c *Conn) bool {
+		if match(c) && (newest == nil || c.HeardAt > newest.HeardAt) {
+			newest = c
+		}
+		return false
+	})
+	return newest
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {

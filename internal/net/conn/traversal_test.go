@@ -144,3 +144,16 @@ func TestNoPeerCanSteerAViewerIntoItsOwnIPv6Network(t *testing.T) {
 	}
 	knownbug.Open(t, "A peer can have a viewer send a few handshakes to any public IPv6 address, also one on the viewer's own network.", seen)
 }
+
+func TestAnIntroductionReachesAPeerThatHasRestarted(t *testing.T) {
+	table, peer := untested(), identity.ID{Name: 2}
+	for i := range 2 {
+		now := start.Add(time.Duration(i) * time.Second)
+		table.Receive(now, &wire.Packet{Addr: host(i), Peer: peer, Remote: wire.ConnID(1 + i), Msg: &wire.Dial{}})
+		c := table.FindFrom(peer, func(c *Conn) bool { return c.Peer.Addr == host(i) })
+		table.Receive(now, &wire.Packet{Addr: host(i), Local: c.Name(), Msg: &wire.Pulse{}})
+		if table.client(host(9), &wire.Introduce{Target: peer}) != c {
+			t.Errorf("the introduction does not go to the peer's process %d", i+1)
+		}
+	}
+}
