@@ -45,6 +45,11 @@ func (b *Budget) burst() float64 { return b.rate * burstTime.Seconds() }
 // Take charges cost if there is no debt, or else returns how long paying that takes.
 func (b *Budget) Take(now time.Duration, cost int) time.Duration { return b.take(now, cost, 0) }
 
+// TakeShort is Take for a write of up to ShortBytes, which may go while the debt is small.
+func (b *Budget) TakeShort(now time.Duration, cost int) time.Duration {
+	return b.take(now, cost, ackCredit)
+}
+
 // TakeSmall reports whether a write may pass those that wait, and if so charges it.
 func (b *Budget) TakeSmall(now time.Duration, bytes, cost int) bool {
 	return bytes <= ackBytes && b.take(now, cost, ackCredit) == 0

@@ -10,9 +10,9 @@ import (
 // MaxQUICWait bounds a write, because closing a connection waits for it.
 const MaxQUICWait = time.Second
 
-// shortBytes is the size of a datagram that holds a call or its answer, and no bulk. At 100 kbps, a turn behind a
+// ShortBytes is the size of a datagram that holds a call or its answer, and no bulk. At 100 kbps, a turn behind a
 // few connections' full datagrams takes a second, and the origin does not count a keeper whose answers are that late.
-const shortBytes = 512
+const ShortBytes = 512
 
 // limiter paces all QUIC connections together. Short datagrams go before the others, and each kind goes in the order of asking.
 type limiter struct {
@@ -88,7 +88,7 @@ func (l *limiter) takeSmall(bytes, cost int) bool {
 // returns false if that took too long.
 func (l *limiter) wait(bytes, datagrams int) bool {
 	in, cost := l.long, Cost(bytes, datagrams)
-	if bytes <= shortBytes {
+	if bytes <= ShortBytes {
 		in = l.short
 	}
 	ok := l.takeSmall(bytes, cost) || len(in.first) == 0 && l.take(in, cost) == 0 || l.queue(in, cost)
