@@ -1,6 +1,7 @@
 package building
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -128,7 +129,7 @@ func (f *Feeder) start(now unit.Instant, l *fedLane, m *wire.Attach) {
 	case m.Head >= store.Head(): // one slice shows a child with a feed of its own that it can give that up
 		l.out.Start(now, store.Head()-1)
 	case m.Head != 0:
-		l.out.Start(now, store.Resume(m.Head, m.Tip))
+		l.out.Start(now, store.Resume(m.Head, cmp.Or(m.From, m.Tip)))
 		l.out.Holds(m.Head, m.Held)
 	case m.From != 0:
 		l.out.Start(now, store.Since(m.From))

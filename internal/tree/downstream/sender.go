@@ -1,6 +1,7 @@
 package downstream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	mayRelay := (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !(browser && nat.NeedsOpen(peer))
 	switch {
 	case m.Head != 0:
-		ch.out.Start(now, store.Resume(m.Head, m.Tip))
+		ch.out.Start(now, store.Resume(m.Head, cmp.Or(m.From, m.Tip)))
 		ch.out.Holds(m.Head, m.Held)
 	case m.From != 0 && store.Head() != 0 && ch.lease.Adopts() && spare < 0 && !n.Small():
 		// It has lost seconds already, and comes to carry others. They would all inherit a backlog that this upload cannot clear.

@@ -211,8 +211,9 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		}
 		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
-		} else if m.Head != 0 && u.player.TwoOrigins {
-			m.Tip = u.player.NextBegan()
+		}
+		if m.Head != 0 && u.player.TwoOrigins { // whatever the intent, the other may be in a later epoch
+			m.From = u.player.NextBegan()
 		}
 		if m.Downlink = u.downlink.limit(now); u.node.Conns.NAT.Traits().OverTCP {
 			m.Downlink = u.node.Rate.Times(u.node.Tuning.SlotCost) // a backlog at a server's pace would overrun the connection
