@@ -70,6 +70,24 @@ func TestAViewerThatIsBackBeforeTheOriginsMeetGetsNothingFromOffAir(t *testing.T
 	knownbug.Open(t, "If you end the show during a split, the other side's viewers go on watching until their origin hears of it.", backlogFromOffAir(t, 1, false))
 }
 
+func TestViewersCarryAnEndAndAReopeningBetweenOriginsThatAreParted(t *testing.T) {
+	t.Parallel()
+	for _, atBackup := range []bool{true, false} {
+		w := newTwins(t)
+		viewers := w.watch(3)
+		w.parted = func(a, b *machine) bool { return a == w.first.machine && b == w.backup.machine }
+		w.run(6 * time.Second)
+		decides := map[bool]*twin{false: w.first, true: w.backup}[atBackup]
+		for _, ended := range []bool{true, false, true} {
+			decides.node.SetEnded(w.now, ended)
+			w.run(1500 * time.Millisecond)
+			w.expectEnded("after one call", ended)
+			w.run(2 * time.Second)
+			w.expect("after the decision", map[bool]playout.State{true: playout.Ended, false: playout.Live}[ended], viewers)
+		}
+	}
+}
+
 func TestAnOriginThatIsCutOffKnowsOfAReopeningAtTheOther(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)

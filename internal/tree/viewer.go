@@ -89,6 +89,10 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		v.up.OnCall(now, p.Addr, m)
 		return
 	}
+	if m, ok := p.Msg.(*wire.Beacon); ok {
+		v.up.OnBeacon(now, p.Addr, m)
+		return
+	}
 	c := v.node.Conns.Receive(now, p)
 	if c == nil {
 		return

@@ -76,6 +76,7 @@ type Beacon struct {
 	InStep bool // it finds the other's chunks in its own source
 
 	// Decided is the digest of the operator's decisions, as the sender has them. While the receiver's differs, Decisions is a page of them.
+	// A beacon with a page and no Echo has come by way of a viewer, and only the page counts.
 	Decided   uint64
 	Decisions []byte
 

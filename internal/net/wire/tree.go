@@ -35,7 +35,7 @@ type Attach struct {
 	Try    uint8         // echoed in the Reply
 	Head   chunk.Pos     // the first slice that the asker lacks; zero to start at live
 	Lead   time.Duration // for a Rescue: how far ahead of Head the other must be
-	Tip    unit.Instant  // for a planned move: the signed time of the slice before Head; otherwise, with two origins, when the next chunk began
+	Tip    unit.Instant  // for a planned move: the signed time of the slice before Head
 	Silent bool          // nothing is coming from the asker's parent
 	Rank   Rank
 	Self   Offer

@@ -36,7 +36,8 @@ func (h Held) Tells(after chunk.Pos) bool { return after < MaxHeld || len(h) < M
 // Want adds to a head what a parent needs to send a child only the slices that are of use to it.
 type Want struct {
 	Held Held
-	// From goes with a head of zero. The child can still play the chunks that begin after this signed time. Zero asks for live.
+	// With a head of zero, the child can still play the chunks that begin after the signed time From. Zero asks for live.
+	// With any other head and two origins, From is when the head's chunk began. A parent in a later epoch goes on from there.
 	From unit.Instant
 }
 

@@ -79,10 +79,15 @@ func (b *Broadcaster) followDecisions() {
 
 func (b *Broadcaster) ended() bool { return b.cfg.Ended }
 
-// mergeDecisions takes those in the other origin's beacon.
-func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
+// takeDecisions takes those in the other origin's beacon. Each has a version, so the beacon may be a replay.
+func (b *Broadcaster) takeDecisions(now unit.Instant, m *wire.Beacon) {
 	merged := b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)
 	b.learn(now, b.weighReopening(merged, m))
+}
+
+// mergeDecisions is takeDecisions for a beacon that is no replay, and so shows whether the two origins agree.
+func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
+	b.takeDecisions(now, m)
 	if b.partner.agrees() {
 		b.partner.agreedAt = m.Time
 		b.ending.agreed(now, m, b.cfg.Ended)

@@ -85,7 +85,9 @@ func (b *Broadcaster) hearAsker(now unit.Instant, from netip.AddrPort, inNeed bo
 func (b *Broadcaster) onCall(now unit.Instant, from netip.AddrPort, m *wire.Call) {
 	switch s := &b.service; {
 	case !b.partner.paired():
-	case m.Cookie == s.cookie:
+	case m.Cookie == s.cookie && !b.partner.present(now):
+		b.sendEndBy(now, from)
+	case m.Cookie == s.cookie && (b.origin == nil || b.partner.last.Duty == wire.StandingBy): // a rival's viewers are not this run's audience
 		s.callers.note(now, from)
 	case m.Cookie == 0 && mayCheck(now, &b.partner.checks):
 		b.relay.Node().Conns.SendPlain(now, from, &wire.Call{Nonce: m.Nonce, Cookie: s.cookie})
@@ -126,9 +128,12 @@ func (b *Broadcaster) keepRoom(now unit.Instant) {
 
 // callDepth returns how far down the tree viewers should call both origins. The ones at the top do before a
 // hand-back. If the other origin is the only one there, those below it show whether they can reach this one.
+// While the origins do not hear each other, callers carry word of an end between them.
 func (b *Broadcaster) callDepth(now unit.Instant) uint8 {
 	switch p := &b.partner; {
-	case !p.present(now) || p.last.Duty != wire.StandingBy:
+	case !p.present(now):
+		return 1
+	case p.last.Duty != wire.StandingBy:
 	case b.fed(now) == 0:
 		return 2
 	case p.last.Upload > b.cfg.Upload && p.last.Silence < tuning.SourceLostAfter:

@@ -99,6 +99,10 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 	if !p.verify(now, from, m) {
 		return
 	}
+	if isCarried(m) {
+		b.takeDecisions(now, m)
+		return
+	}
 	trip, fresh := p.trip(now, m)
 	if !fresh {
 		if m.Duty == wire.Acting && p.paired() {

@@ -23,6 +23,7 @@ type witness struct {
 
 	callDue   bool             // a bulletin has asked for a Call
 	callNonce uint64           // of the last one
+	mayCarry  int              // how many more beacons the viewer passes on before its next Call
 	linked    []netip.AddrPort // the origins' addresses in the link
 	learnt    []netip.AddrPort // the origins' addresses that bulletins have named, the latest last
 }
@@ -64,7 +65,7 @@ func (u *Upstream) call(now unit.Instant) {
 	if !w.callDue || w.exempt {
 		return
 	}
-	w.callDue, w.callNonce = false, n.Rand.Uint64()
+	w.callDue, w.callNonce, w.mayCarry = false, n.Rand.Uint64(), len(n.Conns.Origins)
 	for _, origin := range n.Conns.Origins {
 		n.Conns.SendPlain(now, origin, &wire.Call{Nonce: w.callNonce})
 	}
@@ -74,6 +75,20 @@ func (u *Upstream) call(now unit.Instant) {
 func (u *Upstream) OnCall(now unit.Instant, from netip.AddrPort, m *wire.Call) {
 	if m.Cookie != 0 && m.Nonce == u.witness.callNonce && slices.Contains(u.node.Conns.Origins, from) {
 		u.node.Conns.SendPlain(now, from, new(*m))
+	}
+}
+
+// OnBeacon passes one origin's word to the other, which it does not reach itself.
+func (u *Upstream) OnBeacon(now unit.Instant, from netip.AddrPort, m *wire.Beacon) {
+	w, conns := &u.witness, &u.node.Conns
+	if w.mayCarry == 0 || !slices.Contains(conns.Origins, from) {
+		return
+	}
+	w.mayCarry--
+	for _, origin := range conns.Origins {
+		if origin != from {
+			conns.SendPlain(now, origin, new(*m))
+		}
 	}
 }
 
