@@ -39,3 +39,19 @@ So the plan now gives 85% of the servers' full slots and 60% of the origin's to 
 For the test's 1,000 phones it plans 50, 102 and 848, where 46, 141 and 813 play. Each full place costs six small ones, so the small count is not within a tenth.
 
 With better admission, the share of usable slots rose from 0.85 to 0.88. For `crowd-small` after its failure, the plan gives 32.5% the full picture. Seeds 1 to 3 play 36.4%, 33.1% and 35.5%.
+
+## A range in place of one answer
+
+One figure cannot be right for a crowd of phones, because the plan is not told how they come and go. These are 600 phones, a 60 Mbps origin and one server of 100 Mbps.
+
+| How they come | Full, small and none |
+| --- | --- |
+| 80 come over 200 s and stay, and then the rest rush in | 58, 65, 477 |
+| All come within 30 s, and a tenth are replaced each minute | 48, 123, 428 |
+| As in the first row, but those 80 then leave together | 23, 279, 298 |
+| **The plan's range** | 0 to 62, 32 to 406, 194 to 506 |
+
+So the plan gives both ends wherever they differ by over 1% of the crowd, and advises enough servers for the worse one.
+A flag for the pace of arrival was not built, since no operator knows that pace beforehand.
+
+The guess was that the third row would reach the better end. It does not: 23 have the full picture a minute later. No run has reached that end, so it is only a bound.

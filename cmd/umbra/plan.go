@@ -74,9 +74,20 @@ func newPlanCommand() *cobra.Command {
 }
 
 func printPlan(out io.Writer, p capacity.Plan) error {
-	row := func(name string, count int) string {
-		return fmt.Sprintf("%-13s  %*s  %3.0f%%\n", name, len(capacity.Digits(p.Viewers)), capacity.Digits(count), 100*float64(count)/float64(p.Viewers))
+	one, other := p.Counts, p.Counts
+	if p.Range != nil {
+		one, other = p.Range.Worst, p.Range.Best
 	}
-	_, err := fmt.Fprint(out, row("Full picture", p.Full), row("Small picture", p.Small), row("No picture", p.NoPicture), "\n", p.Text, "\n")
+	cell := func(count int) string {
+		return fmt.Sprintf("%*s  %3.0f%%", len(capacity.Digits(p.Viewers)), capacity.Digits(count), 100*float64(count)/float64(p.Viewers))
+	}
+	row := func(name string, a, b int) string {
+		if p.Range == nil {
+			return fmt.Sprintf("%-13s  %s\n", name, cell(a))
+		}
+		return fmt.Sprintf("%-13s  %s  to  %s\n", name, cell(min(a, b)), cell(max(a, b)))
+	}
+	_, err := fmt.Fprint(out, row("Full picture", one.Full, other.Full), row("Small picture", one.Small, other.Small),
+		row("No picture", one.NoPicture, other.NoPicture), "\n", p.Text, "\n")
 	return err
 }

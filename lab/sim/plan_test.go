@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/small"
-	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -25,55 +23,89 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
 		"tabs on fibre": {Viewers: 500, Phones: 0.94, Uploads: []capacity.Tier{{Share: 1, From: 100 * unit.Mbps, To: 100 * unit.Mbps}}, Browsers: 1, Small: small.DefaultRate},
 		"slow lines":    {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
-		"only phones":   {Viewers: 600, Phones: 1, Uploads: upTo(2), Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := load(t, "just-enough")
-			s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 110, 90, nil, false
-			s.Stream.SmallMbps, s.Crowds = crowd.Small.InMbps(), crowdsOf(crowd, s.Crowds[0])
-			crowd.OriginUpload = rateOf(s.Origin.UploadMbps)
-			plan, err := crowd.Plan(rateOf(s.Stream.Mbps))
-			if err != nil {
-				t.Fatal(err)
-			}
-			wrong := compareWithPlan(t, s, crowd, plan)
-			if crowd.Phones == 1 { // the first seconds decide how many keep the full picture, and each costs six small ones
-				for tries := 1; wrong == nil && tries < 20; tries++ {
-					s.Seed++
-					wrong = compareWithPlan(t, s, crowd, plan)
-				}
-				knownbug.Open(t, "If a crowd brings almost no upload of its own, umbra plan can be off by over a tenth in how many get a picture.", wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
-			}
+			s, plan := planned(t, crowd, 30)
+			compareWithPlan(t, plan.Counts, plan.Counts, playedCounts(t, s, crowd.Viewers))
 		})
 	}
 }
 
-// compareWithPlan plays a scenario, and says which of the plan's counts is off.
-func compareWithPlan(t *testing.T, s *scenario.Scenario, crowd capacity.Crowd, plan capacity.Plan) error {
-	r := play(t, s, Options{Workers: 1})
+// Those who come first keep the full picture, and each of them costs six small ones.
+func TestThePlanGivesACrowdOfPhonesItsRange(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	crowd := capacity.Crowd{Viewers: 600, Phones: 1, Servers: 1, ServerUpload: 100 * unit.Mbps, Small: small.DefaultRate}
+	t.Run("in a rush", func(t *testing.T) {
+		t.Parallel()
+		s, plan := planned(t, crowd, 30)
+		compareWithPlan(t, plan.Range.Worst, plan.Range.Best, playedCounts(t, s, crowd.Viewers))
+	})
+	// The first 80 come slowly, and the others in a rush.
+	trickle := func(t *testing.T, others int) (*scenario.Scenario, *capacity.Range) {
+		s, plan := planned(t, crowd, 200)
+		first := s.Crowds[1]
+		first.Name, first.Count = "first", 80
+		s.Crowds[1].Count, s.Crowds[1].Arrive = others, scenario.Range{200, 220}
+		s.Duration, s.MeasureFrom, s.Churn, s.Crowds = 300, 280, nil, append(s.Crowds, first)
+		return s, plan.Range
+	}
+	t.Run("the first stay", func(t *testing.T) {
+		t.Parallel()
+		s, ends := trickle(t, 520)
+		played := playedCounts(t, s, crowd.Viewers)
+		compareWithPlan(t, ends.Worst, ends.Best, played)
+		if float64(ends.Worst.NoPicture) > 1.1*played[2] {
+			t.Error("the worst case is over a tenth worse than this one")
+		}
+	})
+	t.Run("the first leave", func(t *testing.T) {
+		t.Parallel()
+		s, ends := trickle(t, 600)
+		s.Faults = []scenario.Fault{{At: scenario.Fixed(225), Do: scenario.Quit, Who: "crowd:first", Share: 1}}
+		compareWithPlan(t, ends.Worst, ends.Best, playedCounts(t, s, crowd.Viewers))
+	})
+}
+
+// planned returns a crowd's plan, and a scenario in which all of it has come by the given second.
+func planned(t *testing.T, crowd capacity.Crowd, arrivedBy float64) (*scenario.Scenario, capacity.Plan) {
+	s := load(t, "just-enough")
+	s.Duration, s.MeasureFrom, s.Expect, s.CheckJoiners = 110, 90, nil, false
+	s.Crowds[0].Arrive = scenario.Range{2, arrivedBy}
+	s.Stream.SmallMbps, s.Crowds = crowd.Small.InMbps(), crowdsOf(crowd, s.Crowds[0])
+	crowd.OriginUpload = rateOf(s.Origin.UploadMbps)
+	plan, err := crowd.Plan(rateOf(s.Stream.Mbps))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, plan
+}
+
+// playedCounts returns the mean number of viewers with the full picture, the small one and none.
+func playedCounts(t *testing.T, s *scenario.Scenario, viewers int) [3]float64 {
+	r, all := play(t, s, Options{Workers: 1}), float64(viewers)
+	return [3]float64{all * (1 - r.LostShare), all * (r.LostShare - r.DarkShare), all * r.DarkShare}
+}
+
+// compareWithPlan demands that each count is between two planned ones, or within a tenth of that.
+func compareWithPlan(t *testing.T, a, b capacity.Counts, played [3]float64) {
 	// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
-	viewers, floor := crowd.Viewers, 0.04
-	var wrong error
-	for _, figure := range []struct {
-		name    string
-		planned int
-		share   float64
-	}{{"the full", plan.Full, 1 - r.LostShare}, {"the small", plan.Small, r.LostShare - r.DarkShare}, {"no", plan.NoPicture, r.DarkShare}} {
-		played := figure.share * float64(viewers)
-		t.Logf("%s picture: %d planned, %.0f played", figure.name, figure.planned, played)
-		if math.Abs(float64(figure.planned)-played) > max(0.1*played, floor*float64(viewers)) {
-			wrong = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
+	floor := 0.04 * (played[0] + played[1] + played[2])
+	for i, figure := range []struct {
+		name string
+		a, b int
+	}{{"the full", a.Full, b.Full}, {"the small", a.Small, b.Small}, {"no", a.NoPicture, b.NoPicture}} {
+		least, most := float64(min(figure.a, figure.b)), float64(max(figure.a, figure.b))
+		t.Logf("%s picture: %.0f to %.0f planned, %.0f played", figure.name, least, most, played[i])
+		if max(least-played[i], played[i]-most) > max(0.1*played[i], floor) {
+			t.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
 		}
 	}
-	return wrong
 }
 
 // crowdsOf returns a scenario's crowds for a plan's. It has each kind of viewer in its exact number, so that only their uploads are drawn.
 func crowdsOf(c capacity.Crowd, like scenario.Crowd) (crowds []scenario.Crowd) {
-	like.Arrive = scenario.Range{2, 30}
 	add := func(crowd scenario.Crowd, count, open, symmetric float64) {
 		for _, nat := range []struct{ share, unreachable, symmetric float64 }{{open, 0, 0}, {1 - open - symmetric, 1, 0}, {symmetric, 1, 1}} {
 			crowd.Name, crowd.Count = string(rune('a'+len(crowds))), int(math.Round(count*nat.share))

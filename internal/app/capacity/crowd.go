@@ -36,12 +36,29 @@ type Tier struct {
 // maxViewers bounds a Crowd's counts.
 const maxViewers = 1_000_000_000
 
-// Plan is how a Crowd fares. Each viewer is in one of the three counts.
-type Plan struct {
-	Advice
+// Counts divide a Crowd by the picture that each viewer gets.
+type Counts struct {
 	Full      int `json:"full"`
 	Small     int `json:"small"`
 	NoPicture int `json:"no_picture"`
+}
+
+// Range is what may become of a crowd that brings little upload. Those who come first keep the full picture, and each of them costs several small ones.
+type Range struct {
+	// Worst is for a crowd that comes slowly, for as long as those stay. Best is for when they have left, and nobody has taken their places.
+	Worst Counts `json:"worst"`
+	Best  Counts `json:"best"`
+}
+
+// leastRange is the share of a crowd whose picture must depend on the first comers, for a Plan to have a Range.
+const leastRange = 0.01
+
+// Plan is how a Crowd fares.
+type Plan struct {
+	Advice
+	Counts
+	// Range is nil unless the Counts depend on how the crowd comes and goes. They are then only those for a rush.
+	Range *Range `json:"range,omitzero"`
 	// ServersForPicture is how many more would give a picture to everybody whose line can download one.
 	ServersForPicture int `json:"servers_for_picture,omitzero"`
 }
@@ -52,26 +69,32 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	with := func(stream unit.Rate, moreServers int) outcome {
+	with := func(moreServers int) Crowd {
 		c := c
 		c.Servers += moreServers
-		return c.outcomeAt(stream)
+		return c
 	}
-	now := with(stream, 0)
-	p := Plan{Advice: advise(c.Viewers, stream, c.ServerUpload, func(stream unit.Rate, moreServers int) room { return with(stream, moreServers).room })}
-	p.Full = p.Carried
-	p.Small = max(0, int(math.Round(now.lit))-p.Full)
-	p.NoPicture = c.Viewers - p.Full - p.Small
-	if now.unlit > 0 {
-		p.ServersForPicture = fewestServers(func(more int) bool { return with(stream, more).unlit == 0 })
-	}
+	p := Plan{Counts: c.counts(stream, inARush)}
+	p.Advice = advise(c.Viewers, stream, c.ServerUpload, func(stream unit.Rate, more int) room { return with(more).outcomeAt(stream, inARush).room })
+	p.ServersForPicture = fewestServers(func(more int) bool { return with(more).outcomeAt(stream, inATrickle).unlit == 0 })
 	if p.ServersForPicture > 0 {
 		p.Text += fmt.Sprintf(" A small picture for everybody takes %s.", moreServers(p.ServersForPicture, c.ServerUpload))
 	}
-	if later := int(now.litLater - now.lit); later > 0 {
-		p.Text += fmt.Sprintf(" Those who come first keep the full picture. As they leave, up to %s more get the small one.", about(later))
+	ends := Range{Worst: c.counts(stream, inATrickle), Best: c.counts(stream, afterTurnover)}
+	if float64(ends.Worst.NoPicture-ends.Best.NoPicture) > leastRange*float64(c.Viewers) {
+		p.Range = &ends
+		p.Text += fmt.Sprintf(" Those who come first keep the full picture, so up to %s have none while they stay. As they leave, that can fall to %s.",
+			Digits(ends.Worst.NoPicture), Digits(ends.Best.NoPicture))
 	}
 	return p, nil
+}
+
+func (c Crowd) counts(stream unit.Rate, early taken) Counts {
+	o := c.outcomeAt(stream, early)
+	places, wanted := o.room.counts()
+	full := min(places, wanted)
+	small := max(0, int(math.Round(o.lit))-full)
+	return Counts{Full: full, Small: small, NoPicture: c.Viewers - full - small}
 }
 
 func (c Crowd) check(stream unit.Rate) error {

@@ -10,10 +10,6 @@ const (
 	// usableBesideSmall takes the place of usable for the full picture's slots, if there is a small one. They then reach viewers through a
 	// waitlist, and some stand empty meanwhile. journal/small-picture-plan.md has the runs that it comes from.
 	usableBesideSmall = 0.88
-	// takenAtServers is the share of the servers' full slots that go to those who come first, before the origin can see a shortage coming.
-	takenAtServers = 0.85
-	// takenAtOrigin is the same for the origin, which acts on that at once.
-	takenAtOrigin = 0.6
 	// slowestLine is the least download of a slow line, as on a crowded mast.
 	slowestLine = 600 * unit.Kbps
 	// fastestSlowLine is the most.
@@ -22,13 +18,23 @@ const (
 	lineMargin = 1.25
 )
 
+// taken is the share of the origin's full slots, and of the servers', that are held by viewers who came before the origin could see a shortage coming.
+type taken struct{ atOrigin, atServers float64 }
+
+var (
+	// inARush is for a crowd that comes within half a minute.
+	inARush = taken{0.6, 0.85}
+	// inATrickle is for one that comes slowly, and stays. A server always keeps a tenth for the small picture.
+	inATrickle = taken{1, 0.9}
+	// afterTurnover is for one whose first comers have left.
+	afterTurnover = taken{}
+)
+
 // outcome is what a Crowd gets at one rate.
 type outcome struct {
 	room
 	// If there is a small picture, lit have either picture, and unlit have none for lack of upload.
 	lit, unlit float64
-	// litLater have one once those who came first have left.
-	litLater float64
 }
 
 // class is viewers who can reach the same relays.
@@ -42,7 +48,7 @@ func (c Crowd) ableTo(rate unit.Rate, of class) float64 {
 
 // outcomeAt shares the upload out as the tree does. Those who come first keep the full picture, because nobody is moved down.
 // Then comes the small picture for everybody, and then the full one for as many as the rest allows.
-func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
+func (c Crowd) outcomeAt(stream unit.Rate, early taken) (o outcome) {
 	r := rates{full: stream}
 	r.small, _ = small.RateFor(c.Small, stream, c.OriginUpload) // zero says enough
 	open, all := c.supplies(r)
@@ -54,14 +60,10 @@ func (c Crowd) outcomeAt(stream unit.Rate) (o outcome) {
 	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
 	used, first := usable, 0.0
 	if r.small != 0 {
-		used, first = usableBesideSmall, min(wideStrict+wideOthers, c.hostsSupply(r, takenAtOrigin, takenAtServers).full)
-		light := func(slots float64) (litStrict, litOthers float64) {
-			litStrict = min(c.ableTo(r.small, strict), usable*open.onlySmall, slots)
-			return litStrict, min(c.ableTo(r.small, others), slots-litStrict)
-		}
-		litStrict, litOthers := light(usable * all.onlySmall)
-		o.litLater = litStrict + litOthers
-		litStrict, litOthers = light(first + usable*max(0, all.onlySmall-first*r.smallPerFull()))
+		used, first = usableBesideSmall, min(wideStrict+wideOthers, c.hostsSupply(r, early.atOrigin, early.atServers).full)
+		places := first + usable*max(0, all.onlySmall-first*r.smallPerFull())
+		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall, places)
+		litOthers := min(c.ableTo(r.small, others), places-litStrict)
 		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
 		forStrict := min(litStrict*(1+tuning.Default.StrictSpare), open.onlySmall) // their spare slots can be nowhere else
 		open.full = r.fullBeside(forStrict, open)
