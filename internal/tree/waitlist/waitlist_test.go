@@ -1,6 +1,7 @@
 package waitlist
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/lab/knownbug"
 )
 
 const start = unit.Instant(time.Hour)
@@ -81,4 +83,16 @@ func TestBranchesAddUp(t *testing.T) {
 	if got, want := sum[wire.OverIPv4], (wire.Waiters{Count: 4, First: 1, Longest: 50 * time.Second, Mean: 25 * time.Second}); got != want {
 		t.Errorf("the sum is %+v, want %+v", got, want)
 	}
+}
+
+// The liar says that it has just come, and a second later that it has waited for an hour.
+func TestAnInventedWaitWinsNoTurn(t *testing.T) {
+	honest, liar, later := one(time.Minute, 0), one(0, 0), start.Add(time.Second)
+	liar.Told(later, &Figures{wire.OverIPv4: {Count: 1, Longest: time.Hour, Mean: time.Hour}}, 1)
+	var seen error
+	order := drain(later, honest, liar)
+	if order[0] != 0 {
+		seen = errors.New("the liar got the first opening")
+	}
+	knownbug.Open(t, "A changed program that lies about how long it has waited can get the full picture ahead of others.", seen)
 }

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"umbra/lab/knownbug"
+)
+
+// missesOnlyWith plays a scenario that has one value left open. It must meet its limits with the easy value,
+// so that the miss which is returned comes from the hard one.
+func missesOnlyWith(t *testing.T, text string, easy, hard any) error {
+	t.Parallel()
+	skipUnderRace(t)
+	r := play(t, withBothPictures(t, fmt.Sprintf(text, easy)), Options{Workers: 1})
+	if len(r.Missed) > 0 {
+		t.Errorf("with %v: %v", easy, r.Missed)
+	}
+	return missOnAnySeed(t, withBothPictures(t, fmt.Sprintf(text, hard)), Options{Workers: 1})
+}
+
+// The upload that is left would carry the small picture for everybody.
+func TestAServersOrphansLeaveRoomForTheSmallPicture(t *testing.T) {
+	const never, midway = 79, 50
+	seen := missesOnlyWith(t, `
+		duration_s = 80
+		measure_from_s = 65
+		expect = ["dark_share <= 0.02"]
+		origin = {upload_mbps = 12}
+		crowd = [
+			{name = "servers", kind = "relay", count = 2, in_link = 2, arrive_s = 0, download_mbps = 1000, upload = [{share = 1, mbps = 60}]},
+			{count = 80, kind = "phone", unreachable = 1, arrive_s = [5, 35], upload = [{share = 1, mbps = 1}]},
+		]
+		fault = [{at_s = %d, do = "vanish", who = "crowd:servers", count = 1}]`, never, midway)
+	knownbug.Open(t, "When a server fails and far too little upload is left, some of its viewers take all of that for the full picture.", seen)
+}
+
+func TestARushThatFillsTheServersGetsAPictureInTime(t *testing.T) {
+	const slowly, atOnce = 50, 14
+	seen := missesOnlyWith(t, `
+		duration_s = 60
+		expect = ["first_picture_s.p99 <= 6"]
+		origin = {upload_mbps = 30}
+		crowd = [
+			{kind = "relay", count = 2, in_link = 2, arrive_s = 0, download_mbps = 1000, upload = [{share = 1, mbps = 40}]},
+			{count = 160, kind = "phone", unreachable = 1, arrive_s = [10, %[1]d], upload = [{share = 1, mbps = 1}]},
+			{count = 40, kind = "browser", unreachable = 1, arrive_s = [10, %[1]d], upload = [{share = 1, mbps = [2, 8]}]},
+		]`, slowly, atOnce)
+	knownbug.Open(t, "When a rush first fills the servers, many joiners of the next 10 s wait over 6 s for a picture.", seen)
+}
