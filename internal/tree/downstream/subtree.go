@@ -188,10 +188,18 @@ func (st *Subtree) Promote(now unit.Instant, self *wire.Rank) {
 	for _, advice := range m.Match(now, own) {
 		st.Advise(now, advice)
 	}
-	if self != nil {
+	if self != nil && st.worthClimbing(self) {
 		m.AddClimber(wire.Climber{Depth: uint8(n.Position.Depth()), Rank: *self})
 	}
 	m.Trim()
+}
+
+// worthClimbing reports whether a move of the node's would gain more than it costs. A crowd that is short of room soon fills any free slot.
+// A small branch that takes one first hardly lowers the tree, but it spoils a joiner's permit, and its old slot stands empty for seconds.
+func (st *Subtree) worthClimbing(self *wire.Rank) bool {
+	p := &st.node.Position
+	crowded := p.Audience > tuning.LargeCrowd && (st.node.Small() || p.Full.Has(wire.OverIPv4))
+	return !crowded || promotion.Weight(self) >= tuning.LargeSubtree
 }
 
 // ownPlace returns a free slot of this node's, or else the slot of its weakest child, or nil.

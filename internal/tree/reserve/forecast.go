@@ -11,10 +11,6 @@ const (
 	leastFree = 4
 	// mostDark bounds the joiners without a picture that room is made for, as a share of the viewers. Anybody can stand in a queue and never take a place.
 	mostDark = 0.1
-	// largeTree is the number of the small picture's viewers beyond which the summaries bring desks only a part of the free slots.
-	largeTree = 4000
-	// largeTreeSpare is the free slots that are added for each further viewer, to make up for that.
-	largeTreeSpare = 0.06
 	// growthMemory is about the time over which the growth of the audience is averaged.
 	growthMemory = 3 * time.Second
 	// mostComing bounds the joiners that are expected, as a multiple of the viewers. A few who come together are no rush.
@@ -43,8 +39,6 @@ func (r *Reserve) demandOf(c wire.ReachClass, full, small *Tree) demand {
 	d.dark = min(float64(small.Queued[c]), leastFree+mostDark*(d.onFull+d.onSmall))
 	if c == wire.StrictIPv4 {
 		d.least, d.spare, d.ahead = leastFree, r.Values.StrictSpare, r.Values.StrictAhead
-	} else {
-		d.least = largeTreeSpare * max(0, d.onSmall-largeTree)
 	}
 	return d
 }

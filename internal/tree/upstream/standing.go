@@ -70,7 +70,14 @@ func (u *Upstream) wantsPlace(now unit.Instant) bool {
 
 // goesFirst reports whether the viewer comes before those who have waited longer: it has lost its place, it brings room, or it is a building's head.
 func (u *Upstream) goesFirst(now unit.Instant) bool {
-	return u.finder.intent == wire.Need || u.asker.bringing(now) > 0 || u.indoors.screen.LeadsBuilding()
+	return u.finder.intent == wire.Need || u.asker.bringing(now) > 0 || u.feedsOpenViewers() || u.indoors.screen.LeadsBuilding()
+}
+
+// feedsOpenViewers reports whether the viewer is a strong relay behind a symmetric NAT, in a crowd so large that it has viewers with open ports.
+// Only those can use its slots, so it cannot win a place by adopting the holder. But each that it feeds leaves a slot for somebody else.
+func (u *Upstream) feedsOpenViewers() bool {
+	n := u.node
+	return u.twin.node.Position.Audience > tuning.LargeCrowd && n.SafeSlots() >= tuning.SymmetricSlots && nat.NeedsOpen(new(n.Conns.NAT.Self()))
 }
 
 // figures returns the viewer's own part of the waitlist, or nil.
