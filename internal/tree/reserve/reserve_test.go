@@ -88,3 +88,16 @@ func TestAQueueThatNeverTakesItsPlacesCostsLittle(t *testing.T) {
 		t.Errorf("room is made for %.0f of them", dark)
 	}
 }
+
+func TestALargeCrowdKeepsNoLargerShareIdle(t *testing.T) {
+	idleShare := func(size float64) float64 {
+		a := newAudience(3000*size, 0)
+		a.play(time.Minute, 80*size)
+		a.play(2*time.Minute, 0)
+		_, free := a.free()
+		return free / (a.onFull + a.onSmall)
+	}
+	if small, large := idleShare(1), idleShare(125); large > 1.1*small {
+		t.Errorf("%.3f small slots are free for each viewer of a large crowd, and %.3f for each of a small one", large, small)
+	}
+}
