@@ -107,8 +107,8 @@ const (
 const (
 	// A joiner gives the small picture SmallJoinPatience to come, before it asks for the full one again.
 	SmallJoinPatience = 10 * time.Second
-	// HurryAfter is how long a joiner tries relays behind NATs before it asks for an open one. Nine in ten have a parent by then.
-	HurryAfter = 3300 * time.Millisecond
+	// HurryAfter is how long a joiner tries relays behind NATs before it asks for an open one. Most have a parent by then.
+	HurryAfter = 2900 * time.Millisecond
 	// OpeningsPerRound bounds the permits that one node sends down the small picture's tree.
 	OpeningsPerRound = 256
 	// A relay with LiftingSubtree peers below it in the full tree may have more permits than its summaries hold.
