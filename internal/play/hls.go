@@ -83,6 +83,9 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	for !view.files.reaches(req.wanted) && !view.ended() && (strict || view.problem == nil) && h.wait(ctx, view.at) == nil {
 		view = cache.view()
 	}
+	if isOpenedByMPV(r) {
+		view = h.awaitMargin(r.Context(), cache)
+	}
 	switch {
 	case !req.blocking && !req.forPage && view.wouldEndPlayer(r.UserAgent()):
 		h.holdPlayer(w, r, view)
@@ -131,6 +134,9 @@ func (h *Hub) holdPlayer(w http.ResponseWriter, r *http.Request, v view) {
 		if cancel(); err == errClosed {
 			break
 		}
+	}
+	if isOpenedByMPV(r) {
+		v = h.awaitMargin(r.Context(), h.hlsCacheFor(r))
 	}
 	if len(v.files) > 0 {
 		send(strings.TrimPrefix(string(v.playlist(false).text()), playlistStart))
