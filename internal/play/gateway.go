@@ -256,7 +256,7 @@ func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string
 // varying returns the file with that name, if some players need it otherwise than the rest.
 func (v *gatewayView) varying(name string) *gatewayFile {
 	i := slices.IndexFunc(v.files, func(f *gatewayFile) bool {
-		return (f.newSound > 0 || f.segment.Hole >= leastHole) && f.name == withoutFirstMark.Replace(name)
+		return (f.newSound > 0 || f.segment.Hole >= leastHole || f.spaced != nil) && f.name == withoutFirstMark.Replace(name)
 	})
 	if i < 0 {
 		return nil
@@ -266,9 +266,14 @@ func (v *gatewayView) varying(name string) *gatewayFile {
 
 // serveFitted may give a player bytes of its own. No cache may keep those, so one that ignores Vary cannot pass them to another player.
 func serveFitted(w http.ResponseWriter, r *http.Request, f *gatewayFile, name string) {
-	seg, differs := fitted(*f.segment, r.UserAgent(), f.newSound > 0)
+	seg, spaced := *f.segment, f.spaced != nil && isVLC(r.UserAgent())
+	if spaced {
+		seg.Video = f.spaced
+	}
+	seg, differs := fitted(seg, r.UserAgent(), f.newSound > 0)
+	seg.Break = seg.Break || name != f.name
 	caching := fileCaching
-	if seg.Break = seg.Break || name != f.name; differs {
+	if differs || spaced {
 		caching = noCaching
 	}
 	data, err := seg.MP4(uint32(f.seq))

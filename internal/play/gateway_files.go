@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/play/mixer"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
@@ -37,6 +38,8 @@ type gatewayFile struct {
 	name, initName string
 	data, initData []byte
 	segment        *media.Segment // which data was made from
+	// spaced has the pictures for VLC if their settings are new with no break, as when the small picture is no longer encoded.
+	spaced []media.Frame
 }
 
 func (f *gatewayFile) listedName() string {
@@ -51,6 +54,7 @@ type fileMaker struct {
 	last     *gatewayFile
 	settings *media.Settings // of the last keyframe chunk; nil while chunks cannot be decoded
 	lineage  media.Lineage
+	keyframe media.Frame // the last
 	shift    media.Ticks // keeps the last origin's timeline from a takeover to the next keyframe
 	lift     uint64
 	awaited  int // chunks of a new run that were passed over for their counts
@@ -95,6 +99,12 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	}
 	if f.leaps = last != nil && breaks != last.breaks; continues && !f.leaps {
 		f.segment.Follow(last.segment)
+		if !f.segment.Settings.Equal(last.segment.Settings) {
+			f.spaced, _ = mixer.WithSpacers(m.keyframe, last.segment.Video, f.segment)
+		}
+	}
+	if f.keyframe {
+		m.keyframe = f.segment.Video[0]
 	}
 	if last != nil && f.segment.Settings.Audio != last.segment.Settings.Audio {
 		f.newSound = newSoundFor

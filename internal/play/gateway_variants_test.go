@@ -3,6 +3,7 @@ package play
 import (
 	"crypto/ed25519"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/media/mediatest"
 )
 
 func TestAGatewayOffersTheSmallPictureAsASecondVariant(t *testing.T) {
@@ -80,4 +82,28 @@ func TestAGatewayOffersTheSmallPictureAsASecondVariant(t *testing.T) {
 			t.Errorf("the small picture lists %d segments", len(listed))
 		}
 	})
+}
+
+// The small picture changes its size with no break when ffmpeg fails at the origin. VLC throws away the pictures before that.
+func TestAGatewayGivesOnlyVLCSpacersBeforeAChangeOfSize(t *testing.T) {
+	const pictures = 20
+	g := NewGateway(New())
+	var v gatewayView
+	for i, size := range []string{"160x90", "320x180"} {
+		c, err := media.Parse(mediatest.Encoded(t, "-g 20 -bf 0 -s "+size))
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.add(&v, chunkOf(uint64(1+i), mediatest.Chunk(t, media.Content{Settings: c.Settings, Video: c.Video[i*pictures:][:pictures]})))
+	}
+	g.current.Store(&v)
+	for player, spaced := range map[string]bool{"VLC/3.0": true, "libmpv": false} {
+		w, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/live/"+v.files[1].name, nil)
+		request.Header.Set("User-Agent", player)
+		g.ServeHTTP(w, request)
+		got, err := media.Parse(append(media.Head(nil, false), w.Body.Bytes()...))
+		if err != nil || len(got.Video) > 2*pictures != spaced || w.Header().Get("Cache-Control") == noCaching != spaced {
+			t.Errorf("%s gets %d pictures, with %v (%v)", player, len(got.Video), w.Header(), err)
+		}
+	}
 }

@@ -12,12 +12,12 @@ const (
 	spacerLength = media.Second / 250
 )
 
-// withSpacers returns a segment's pictures after copies of the last one before them. They are sped up to end when they did.
+// WithSpacers returns a segment's pictures after copies of the last one before them. They are sped up to end when they did.
 // It returns false if such copies cannot be made.
 //
 // When VLC decodes a picture of another size, it throws away those that wait for the screen, which are a second of the show.
 // With the copies in between, it loses only copies.
-func withSpacers(keyframe media.Frame, last []media.Frame, seg *media.Segment) (video []media.Frame, ok bool) {
+func WithSpacers(keyframe media.Frame, last []media.Frame, seg *media.Segment) (video []media.Frame, ok bool) {
 	const taken = spacers * spacerLength
 	first, length := seg.Video[0], seg.Length()
 	still, ok := elementary.StillAfter(keyframe, last)

@@ -56,7 +56,7 @@ func (s *Splicer) fitToVLC(seg *media.Segment, before Splicer, sourceBreaks bool
 	newSettings := !seg.Settings.Equal(before.settings)
 	s.settings = seg.Settings
 	if seg.Break && newSettings && !sourceBreaks && seg.Settings.Audio == s.declared.Audio {
-		video, ok := withSpacers(before.keyframe, before.last, seg)
+		video, ok := WithSpacers(before.keyframe, before.last, seg)
 		if ok {
 			seg.Video, seg.Break = video, false
 		}
