@@ -39,7 +39,8 @@ type Entry struct {
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped, or its pictures may have paused.
-// A slow camera's picture with no sound reads the next as well. Lists and segments also read the two chunks at a change of runs that they depend on.
+// A slow camera's picture with no sound reads the next as well, and a stretch's last B-frames read those before them.
+// Lists and segments also read the two chunks at a change of runs that they depend on.
 type Replay struct {
 	Entries []Entry // in the show's order
 	// Listed, unless it is nil, holds those of them that the playlist is to have.
@@ -82,6 +83,9 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		if seg.Break = seg.Break || first; !first && (isVLC(r.UserAgent()) || r.URL.Query().Get("browser") == "next") {
 			rp.closeHole(r.Context(), seg, i, key)
+		}
+		if last {
+			rp.endSound(r, seg, i, key)
 		}
 		rp.moveAsAsked(r, seg)
 		*seg, _ = fitted(*seg, r.UserAgent(), rp.statesSound(r, seg, i, first))
@@ -293,14 +297,15 @@ func (rp Replay) segment(ctx context.Context, i, key int, first, last bool) (*me
 		return nil, err
 	}
 	content = rp.upToNextRun(ctx, i, content)
+	content.Break = content.Break || first
 	seg := media.Standalone(content, *settings, last)
-	// Where the sound has stopped, the silence must go on from it with no hole. Without the chunk before, the hole stays.
-	if len(content.Audio) == 0 && settings.Audio != (media.Audio{}) && !first {
+	// Where the sound has stopped or begins late, silence must fill the hole. Without the chunk before, the hole stays.
+	if content.MayFollowSilence() && settings.Audio != (media.Audio{}) && !first {
 		if before, err := rp.aligned(ctx, i-1, key); err == nil {
 			heard := media.Standalone(before, *settings, false)
 			seg.JoinSound(heard)
 			// A slow camera's sound may not have stopped, but have come with the pictures on either side.
-			if len(content.Video) == 1 && !last {
+			if len(content.Audio) == 0 && len(content.Video) == 1 && !last {
 				after, _ := rp.aligned(ctx, i+1, key)
 				seg.YieldToSound(heard, after.Audio)
 			}

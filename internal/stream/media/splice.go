@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"slices"
 
 	"umbra/internal/stream/chunk"
@@ -53,13 +54,16 @@ func (s *Segment) end() Ticks {
 	return last.DTS + max(last.Length, 1)
 }
 
-// shownEnd returns when the last picture stops being shown.
-func (s *Segment) shownEnd() (end Ticks) {
-	for _, f := range s.Video {
+// ShownEnd returns when the last of some pictures stops being shown.
+func ShownEnd(pictures []Frame) (end Ticks) {
+	for _, f := range pictures {
 		end = max(end, f.DTS+f.Delay+f.Length)
 	}
 	return end
 }
+
+// soundWithPicture is the most of a picture's own sound that is expected in its chunk.
+const soundWithPicture = Second / 10
 
 // soundDue returns the time up to which the source's sound should have come with this segment. The sound
 // of a long exposure comes only with the next picture, so silence must not take its place.
@@ -67,7 +71,7 @@ func (s *Segment) soundDue(source Audio) Ticks {
 	if source == (Audio{}) {
 		return s.end()
 	}
-	return min(s.end(), s.Video[len(s.Video)-1].DTS+Second/10)
+	return min(s.end(), s.Video[len(s.Video)-1].DTS+soundWithPicture)
 }
 
 // Splicer joins chunks, whatever is missing between them, into one stream that players take
@@ -131,7 +135,7 @@ func (sp *Splicer) Continue(seq uint64, c Content) *Segment {
 func (sp *Splicer) accept(seq uint64, lineage Lineage, seg *Segment, sound []Frame) *Segment {
 	sp.started, sp.seq, sp.lineage, sp.pictures = true, seq, lineage, seg.Video
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
-	sp.shownEnd = max(sp.shownEnd, seg.shownEnd())
+	sp.shownEnd = max(sp.shownEnd, ShownEnd(seg.Video))
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
 	seg.Audio = sp.sound.add(Shifted(sound, sp.shift), seg.soundDue(sp.source.Audio))
 	return seg
@@ -191,7 +195,7 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 	seg.Settings.Audio, seg.Audio = sound.format, sound.add(append(lead, c.Audio...), due)
 	// A browser plays only what has both picture and sound, and waits for ever where the sound ends first.
 	if last {
-		seg.Audio = sound.pad(seg.Audio, max(seg.end(), seg.shownEnd()))
+		seg.Audio = sound.pad(seg.Audio, max(seg.end(), ShownEnd(seg.Video)))
 	} else if due-sound.next() > soundPatience {
 		seg.Audio = sound.pad(seg.Audio, due)
 	}
@@ -207,6 +211,22 @@ func (s Segment) WithoutHole() Segment {
 	first := &s.Video[0]
 	first.DTS, first.Delay, first.Length, s.Hole = first.DTS-s.Hole, first.Delay+s.Hole, first.Length+s.Hole, 0
 	return s
+}
+
+// EndSilenceAt adds silence after the segment's sound, or takes it off, so that it ends within a frame after the given time if it can.
+func (s *Segment) EndSilenceAt(end Ticks) {
+	last := s.Audio[len(s.Audio)-1]
+	for len(s.Audio) > 1 && last.DTS >= end && bytes.Equal(last.Data, silence[s.Settings.Audio.Channels]) {
+		s.Audio = s.Audio[:len(s.Audio)-1]
+		last = s.Audio[len(s.Audio)-1]
+	}
+	sound := newSoundtrack(s.Settings.Audio, last.DTS+last.Length)
+	s.Audio = sound.pad(s.Audio, end)
+}
+
+// MayFollowSilence reports whether the chunk has no sound from the time at which Standalone's silence for the chunk before would end.
+func (c Content) MayFollowSilence() bool {
+	return len(c.Audio) == 0 || c.Audio[0].DTS > c.Video[0].DTS-max(0, c.Video[0].Length-soundWithPicture)
 }
 
 // JoinSound puts silence before the segment's sound, back to where that of the segment before it ended.

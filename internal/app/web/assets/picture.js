@@ -26,6 +26,22 @@ function markSegments(picture, timeline) {
   };
 }
 
+/**
+ * Has hls.js show each segment to a listener before the video gets it. One that is added later would come after that.
+ * @param {(segment: HlsSegment, bytes: Uint8Array, offsetS: number) => void} listener
+ * @returns {HlsConfig["bufferController"]}
+ */
+function beforeAppending(listener) {
+  const Usual = /** @type {NonNullable<HlsConfig["bufferController"]>} */ (Hls.DefaultConfig.bufferController);
+  return class extends Usual {
+    /** @param {ConstructorParameters<typeof Usual>} parts */
+    constructor(...parts) {
+      parts[0].on(Hls.Events.BUFFER_APPENDING, (_, { frag, data, offset }) => listener(frag, data, offset ?? 0));
+      super(...parts);
+    }
+  };
+}
+
 export class Picture extends Screen {
   /** @type {Hls | undefined} */
   #hls;
@@ -74,19 +90,19 @@ export class Picture extends Screen {
     this.failedSegment = "";
     if (Hls.isSupported()) {
       const { video } = this, timeline = this.#timeline = new Timeline();
-      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments(this, timeline) });
+      const bufferController = beforeAppending((segment, bytes, offsetS) => {
+        if (video.buffered.length) timeline.forget(timeline.cutBefore(Math.min(video.buffered.start(0), video.currentTime - BEHIND_S)));
+        this.retime(segment, bytes, offsetS);
+        captionsOf(video).read(bytes, offsetS);
+        timeline.read(bytes, offsetS, segment.programDateTime ?? NaN);
+      });
+      this.#hls = new Hls({ ...this.#config, bufferController, startPosition: startS ?? -1, xhrSetup: markSegments(this, timeline) });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)(\.\w+)+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
       // hls.js resets a video whose decoder has failed, which pauses it, and may cancel its error event.
       this.#hls.on(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
-      this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset, frag }) => {
-        if (video.buffered.length) timeline.forget(timeline.cutBefore(Math.min(video.buffered.start(0), video.currentTime - BEHIND_S)));
-        this.retime(frag, data, offset ?? 0);
-        timeline.read(data, offset ?? 0, frag.programDateTime ?? NaN);
-        captionsOf(video).read(data, offset ?? 0);
-      });
       // hls.js reads this whenever it lets go of old video, and knows nothing of keyframes.
       Object.defineProperty(this.#hls.config, "backBufferLength", { get: () => video.currentTime - timeline.cutBefore(video.currentTime - BEHIND_S) });
       this.#hls.loadSource(url);

@@ -45,6 +45,13 @@ picture.retime = (/** @type {HlsSegment} */ segment, /** @type {Uint8Array} */ b
   bridge(segment, bytes, offsetS);
 };
 
+// hls.js begins a stretch where the sound before it ends. So umbra must know which one follows, to end that sound at the right time.
+picture.segmentAddress = (/** @type {URL} */ url, /** @type {"first" | "next"} */ place) => {
+  const listed = picture.hls?.latestLevelDetails?.fragments ?? [], at = listed.findIndex((segment) => segment.url === url.href), next = listed[at + 1];
+  if (at >= 0 && next && next.cc !== listed[at].cc) url.searchParams.set("then", next.relurl?.split(".")[0] ?? "");
+  return Picture.prototype.segmentAddress(url, place);
+};
+
 /** When the frame last on the screen, or last sought, was shown live, in Unix ms. The replay goes on from there. */
 let reachedMs = askedTimeMs();
 /** Whether that is the aim of a seek which has yet to succeed. */

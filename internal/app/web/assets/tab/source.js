@@ -124,8 +124,8 @@ export class VideoSource {
     this.#ending = false;
     this.#placed.push(place);
     if (this.#buffer.timestampOffset !== offsetS) this.#buffer.timestampOffset = offsetS;
-    this.#buffer.appendBuffer(bytes);
-    this.#timeline.read(new Uint8Array(bytes), offsetS, place.timeMs);
     this.#captions.read(new Uint8Array(bytes), offsetS);
+    this.#timeline.read(new Uint8Array(bytes), offsetS, place.timeMs);
+    this.#buffer.appendBuffer(bytes);
   }
 }
