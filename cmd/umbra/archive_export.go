@@ -48,7 +48,7 @@ func newArchiveExport() *cobra.Command {
 					p.keepSentBy(telescope)
 				}
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
-				show, notes := chain.Part(p.items, numbers.clocks, order)
+				show, notes := chain.Part(p.items, numbers.clocks, order, new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items))
 				p.items, numbers.spare = show, spareAmong(p.items, show)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")

@@ -35,6 +35,7 @@ type browser struct {
 	previewing   chan struct{}
 	chunks       listing
 	availability availability
+	pictures     client.Pictures
 }
 
 // failure is an error with its HTTP status. Any other error is answered with 503.

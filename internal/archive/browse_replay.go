@@ -21,6 +21,9 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
+// comparePicturesFor is how long a listing may spend on reading chunks where two runs overlap. It keeps both runs if it cannot.
+const comparePicturesFor = 10 * time.Second
+
 // shownSpan is the part of the show that a request asks for.
 type shownSpan struct {
 	chunks     []catalogue.Item
@@ -37,7 +40,13 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 		return shownSpan{}, err
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
-	show, notes := showFor(r, all.items)
+	ctx, cancel := context.WithTimeout(r.Context(), comparePicturesFor)
+	defer cancel()
+	fetcher := archive.Fetcher
+	if life == replayLife { // a segment goes by what its playlist has read
+		fetcher = nil
+	}
+	show, notes := showFor(r, all.items, s.pictures.Reader(ctx, fetcher, all.items))
 	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, notes: append(notes, all.doubts.Notes()...)}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
@@ -48,8 +57,8 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 
 // showFor returns the show. For a segment that is not in it, it returns the chunks of that segment's epoch: a player may have its
 // playlist from before the other origin's chunks took their place.
-func showFor(r *http.Request, all []catalogue.Item) ([]catalogue.Item, []chain.Note) {
-	show, notes := chain.Show(all)
+func showFor(r *http.Request, all []catalogue.Item, read chain.Reader) ([]catalogue.Item, []chain.Note) {
+	show, notes := chain.ShowWith(all, read)
 	digits, _, _ := strings.Cut(path.Base(r.URL.Path), ".")
 	seq, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq == seq }) {

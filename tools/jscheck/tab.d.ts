@@ -36,7 +36,7 @@ interface Played {
 /** What the node is to do, as its first message says. */
 type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; saveData: boolean; played: string };
 
-/** The answer to "list", "show", "headings", "archived" or "keepers". */
+/** The answer to "list", "show", "headings", "archived", "compare" or "keepers". */
 interface Checked {
   kind: "checked";
   genuine?: boolean;
@@ -45,6 +45,8 @@ interface Checked {
   bytes?: Uint8Array<ArrayBuffer>;
   /** Decisions about the title or a marker. A marker's time is zero if it was removed. */
   headings?: { isTitle: boolean; text: string; timeMs: number; seq: string }[];
+  /** Chunks where two runs overlap, whose pictures would show whether those are the same. The likeliest come first. */
+  unread?: string[];
   unavailable?: number;
   coverage?: string;
   mayBeShort?: boolean;
@@ -65,8 +67,8 @@ type ToNode =
   | { kind: "relay" | "save-data"; on: boolean }
   | { kind: "restart" }
   | { kind: "quit" }
-  /** A keeper's answer to a request for a chunk. */
-  | { kind: "archived"; name: string; bytes: Uint8Array }
+  /** A keeper's answer to a request for a chunk, which is to be played or was unread. */
+  | { kind: "archived" | "compare"; name: string; bytes: Uint8Array }
   /** A keeper's list of the show. */
   | { kind: "list"; from: string; bytes: Uint8Array }
   /** A keeper's signed records of the title and the markers. */

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 )
 
 // replayer checks the lists and the chunks that the page fetches from keepers, and gives back the show and its video.
@@ -23,11 +24,13 @@ type replayer struct {
 	survey    *archived.Survey
 	output    output
 	last      uint64 // the last chunk since the decoder started
+	// pictures has media.EachPicture for the chunks that the show was found to depend on, by their names.
+	pictures map[string][]uint32
 }
 
 func newReplayer(broadcast identity.Key, start js.Value) *replayer {
 	anchors := append(addresses(start.Get("origins")), addresses(start.Get("keepers"))...)
-	return &replayer{broadcast: broadcast, anchors: anchors, survey: archived.NewSurvey(broadcast)}
+	return &replayer{broadcast: broadcast, anchors: anchors, survey: archived.NewSurvey(broadcast), pictures: map[string][]uint32{}}
 }
 
 // obey carries out a message from the page. It answers all but "restart" with "checked", after any segment.
@@ -50,6 +53,13 @@ func (r *replayer) obey(message js.Value) {
 			r.output.showVideo(chunk.Full, chunk.Moment{Seq: at.Seq, Time: at.Time}, data)
 		}
 		post("checked", object{"genuine": genuine}, nil)
+	case "compare":
+		name := message.Get("name").String()
+		data, _, err := archived.Open(r.broadcast, name, bytesOf(message.Get("bytes")))
+		if err == nil {
+			r.pictures[name] = media.EachPicture(data)
+		}
+		post("checked", object{"genuine": err == nil}, nil)
 	case "keepers": // a public broadcast must not make a browser send into its own network
 		allowed := []any{}
 		for _, addr := range addresses(message.Get("addresses")) {
@@ -72,8 +82,14 @@ func (r *replayer) postHeadings(entries []byte) {
 
 // postShow sends the chunks as lines of text, which is far quicker than making an object of each.
 func (r *replayer) postShow() {
-	rows, unavailable := []byte{}, 0
-	for _, row := range r.survey.Show() {
+	rows, unavailable, unread := []byte{}, 0, []any{}
+	read := func(at archived.Place) []uint32 {
+		if r.pictures[at.Name()] == nil {
+			unread = append(unread, at.Name())
+		}
+		return r.pictures[at.Name()]
+	}
+	for _, row := range r.survey.Show(read) {
 		if row.Available {
 			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen)
 		} else {
@@ -82,5 +98,5 @@ func (r *replayer) postShow() {
 	}
 	coverage, doubt := r.survey.Coverage()
 	coverage.ReadAt = time.Now()
-	post("checked", object{"unavailable": unavailable, "coverage": coverage.String(), "mayBeShort": doubt != nil}, rows)
+	post("checked", object{"unavailable": unavailable, "coverage": coverage.String(), "mayBeShort": doubt != nil, "unread": unread}, rows)
 }

@@ -179,7 +179,7 @@ func byName(a, b Row) int {
 
 // Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time and print, is unseen or a break if most say so,
 // and is a keyframe or available if any says so.
-func (s *Survey) Show() []Row {
+func (s *Survey) Show(read chain.Reader) []Row {
 	var all, joined []Row
 	for _, rows := range s.rows {
 		all = append(all, rows...)
@@ -204,7 +204,7 @@ func (s *Survey) Show() []Row {
 		row.At.Pictures, row.At.Unseen, row.Break = all[count/2].At.Pictures, 2*unseen > count, 2*broke > count
 		joined, all = append(joined, row), all[count:]
 	}
-	show, _ := chain.Show(joined)
+	show, _ := chain.ShowWith(joined, read)
 	return show
 }
 

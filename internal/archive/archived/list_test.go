@@ -65,7 +65,7 @@ func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	for liar := range archived.PeersCompared {
 		lists := slices.Repeat([]archived.List{listOf(originKey, 7, 7, whole)}, archived.PeersCompared)
 		lists[liar] = listOf(originKey, 7, 7, lies)
-		if got := surveyOf(t, lists...).Show(); !slices.Equal(got, whole) {
+		if got := surveyOf(t, lists...).Show(nil); !slices.Equal(got, whole) {
 			t.Errorf("got %v, want %v", got, whole)
 		}
 	}
@@ -89,7 +89,7 @@ func TestAListOfWhatTheOriginDidNotSignIsRefused(t *testing.T) {
 		"half a row": changed(func(l *archived.List) { l.Stretches[1].Rows = l.Stretches[1].Rows[:1] }),
 		"nothing":    nil,
 	} {
-		if s := surveyOf(t); s.Add("a", list) == nil || len(s.Show()) > 0 {
+		if s := surveyOf(t); s.Add("a", list) == nil || len(s.Show(nil)) > 0 {
 			t.Errorf("%s passed", what)
 		}
 	}
@@ -110,15 +110,15 @@ func TestTheShowIsShortUntilItHasAllThatAnyCheckpointNames(t *testing.T) {
 	// The third keeper gives all, and then loses its disk.
 	for _, list := range []archived.List{listOf(originKey, 4, 4, rowsOf(7, 1, 2, 3, 4)), {}} {
 		added := s.Add("third", codec.Encode(list))
-		if coverage, err := s.Coverage(); added != nil || err != nil || !coverage.AsOf().Equal(time.Unix(4, 0)) || len(s.Show()) != 4 {
-			t.Errorf("%d chunks, %v (%v, %v)", len(s.Show()), coverage, added, err)
+		if coverage, err := s.Coverage(); added != nil || err != nil || !coverage.AsOf().Equal(time.Unix(4, 0)) || len(s.Show(nil)) != 4 {
+			t.Errorf("%d chunks, %v (%v, %v)", len(s.Show(nil)), coverage, added, err)
 		}
 	}
 }
 
 func TestTheListsOfTwoOriginsMakeOneShow(t *testing.T) {
 	s := surveyOf(t, listOf(originKey, 3, 3, rowsOf(8, 1, 2, 3)), listOf(originKey, 3, 3, rowsOf(7, 2, 3, 4, 5)))
-	if got, want := s.Show(), slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5)); !slices.Equal(got, want) {
+	if got, want := s.Show(nil), slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5)); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -131,7 +131,7 @@ func TestAListKeepsWhichOfASendersSecondsEachChunkIs(t *testing.T) {
 		at.Link = chain.Record{Late: at.Seq > 6, Tape: chain.TapeFor(at.Seq, sent.ID{Tape: 9, Number: second}, 0)}.Link()
 	}
 	var got []uint32
-	for _, row := range surveyOf(t, listOf(originKey, 3, 3, rows)).Show() {
+	for _, row := range surveyOf(t, listOf(originKey, 3, 3, rows)).Show(nil) {
 		got = append(got, row.At.Sent().Number)
 	}
 	if !slices.Equal(got, []uint32{1, 2, 3, 4, 5, 6, 7, 8}) {
@@ -144,7 +144,7 @@ func FuzzList(f *testing.F) {
 	f.Fuzz(func(t *testing.T, list []byte) {
 		s := surveyOf(t)
 		s.Add("a", list)
-		if show := s.Show(); slices.ContainsFunc(show, func(r archived.Row) bool { return r.At.Seq < 1 || r.At.Seq > 4 }) {
+		if show := s.Show(nil); slices.ContainsFunc(show, func(r archived.Row) bool { return r.At.Seq < 1 || r.At.Seq > 4 }) {
 			t.Errorf("the show has a chunk that the origin never signed: %v", show)
 		}
 	})

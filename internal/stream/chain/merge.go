@@ -7,8 +7,9 @@ import (
 
 // merger puts the show together, one run after another.
 type merger struct {
-	show  []*slot
-	notes notes
+	show   []*slot
+	notes  notes
+	finder finder
 }
 
 // add merges a run into the show. Its twins join their slots, and its other chunks get slots of their own between those.
@@ -26,7 +27,7 @@ func (m *merger) add(r *run) {
 			}
 		}
 	}
-	own := pair(r, earlier)
+	own := m.pair(r, earlier)
 	old := append([]*slot(nil), m.show[from:]...)
 	m.show = m.show[:from]
 	var fresh []*second
@@ -61,30 +62,37 @@ func (m *merger) noteUnaired(s *second) {
 const unplaced = -1
 
 // pair gives each chunk of a run its twin's slot, or a new one. It returns those that lie near earlier chunks.
-// One origin's feed may be the later, so it moves the run's dates by the difference at the last twin.
-func pair(r *run, earlier calendar) calendar {
+// One origin's feed may be the later, so it moves the run's dates by the difference at the last twin or bearing.
+func (m *merger) pair(r *run, earlier calendar) calendar {
 	var offset time.Duration
 	unpaired, slots := 0, make([]slot, len(r.seconds))
 	for i := range r.seconds {
 		n := &r.seconds[i]
 		n.at = n.at.Add(offset)
 		twin := earlier.twinOf(n)
-		n.count(twin)
-		if twin == nil {
+		n.count()
+		to, found := bearing{}, twin != nil
+		if found {
+			to = bearing{twin.reel, twin.at}
+			twin.slot.add(n)
+		} else {
 			slots[i].position = unplaced
 			slots[i].add(n)
+			to, found = m.finder.bearingOf(n, earlier)
+		}
+		if !found {
 			continue
 		}
-		step := twin.at.Sub(n.at)
+		n.countAs(to.reel)
+		step := to.at.Sub(n.at)
 		for j := unpaired; j < i; j++ {
 			before := &r.seconds[j]
 			if unpaired == 0 {
 				before.at = before.at.Add(step)
 			}
-			before.at = min(before.at, twin.at.Add(-before.length))
+			before.at = min(before.at, to.at.Add(-before.length))
 		}
-		twin.slot.add(n)
-		n.at, offset, unpaired = twin.at, offset+step, i+1
+		n.at, offset, unpaired = to.at, offset+step, i+1
 	}
 	own := calendar{}
 	for i := range r.seconds {

@@ -26,16 +26,17 @@ func (s *second) countsOn() bool {
 	return s.before != nil && s.Follows(s.before.Place) && !s.Break && s.before.Count > 0 && s.before.Count < math.MaxUint8
 }
 
-// count numbers the chunk's pictures by its twin, or by its own run if that is nil. A twin also numbers the chunks before it that had no such link.
-func (s *second) count(twin *second) {
+// count numbers the chunk's pictures by its own run.
+func (s *second) count() {
 	s.reel = reel{first: s}
 	if s.countsOn() {
 		s.reel = reel{s.before.reel.first, s.before.end()}
 	}
-	if twin == nil {
-		return
-	}
-	s.reel = twin.reel
+}
+
+// countAs numbers them as another run does, and likewise the chunks before it that had no such link.
+func (s *second) countAs(other reel) {
+	s.reel = other
 	for ; s.countsOn() && s.before.reel.first.run == s.run; s = s.before {
 		s.before.reel = reel{s.reel.first, s.reel.from - int(s.before.Count)}
 	}
@@ -43,9 +44,9 @@ func (s *second) count(twin *second) {
 
 // beginsWithin reports whether the chunk's first picture is a later one of another run's chunk, by the counts and by the dates.
 func (s *second) beginsWithin(other *second) bool {
-	into := s.at.Sub(other.at)
+	into, skew := s.at.Sub(other.at), s.run.skew+other.run.skew
 	return s.reel.first == other.reel.first && s.run != other.run && other.reel.from < s.reel.from && s.reel.from < other.end() &&
-		into > -halfChunk && into < longestCut
+		into > -halfChunk-skew && into < longestCut+skew
 }
 
 // mayDiffer reports whether two chunks that are no twins may be of different sources. Either no count links them, or it gives both the same first picture.
@@ -55,7 +56,7 @@ func (s *second) mayDiffer(other *second) bool {
 
 // beginsBefore reports whether the chunk's first picture comes before that of another run's chunk, by the counts and by the dates.
 func (s *second) beginsBefore(other *second) bool {
-	return s.reel.first == other.reel.first && s.run != other.run && s.reel.from < other.reel.from && s.at.Sub(other.at) < halfChunk
+	return s.reel.first == other.reel.first && s.run != other.run && s.reel.from < other.reel.from && s.at.Sub(other.at) < halfChunk+s.run.skew+other.run.skew
 }
 
 // inPictureOrder puts chunks that overlap in the order of their first pictures.

@@ -41,17 +41,64 @@ func TestRunsThatAreCutDifferentlyGiveEachPictureOnceAndInOrder(t *testing.T) {
 			places = append(places, cutAt(1+epoch, rapid.Bool().Draw(t, "unseen"), edges...)...)
 		}
 		show, notes := Show(places)
-		var spans [][2]int
-		began, reached, joins := first-1, first, true
-		for _, p := range show {
-			from, to := int(p.Opening), int(p.Opening)+int(p.Count)
-			joins = joins && began < from && from <= reached && reached < to
-			began, reached, spans = from, to, append(spans, [2]int{from, to})
-		}
-		if !joins || reached != last || notes != nil {
-			t.Fatalf("of the pictures from %d to %d, the show has %v, with %v", first, last, spans, notes)
-		}
+		expectPictures(t, show, notes, first, last)
 	})
+}
+
+// readCut is a Reader for chunks from cutAt.
+func readCut(p Place) (pictures []uint32) {
+	for i := range p.Count {
+		pictures = append(pictures, uint32(p.Opening)+uint32(i))
+	}
+	return pictures
+}
+
+func TestRunsThatShareNoCutGiveEachPictureOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var places []Place
+		first, last := 1000, 0
+		for epoch := range 2 { // one cuts at even pictures, and the other at odd ones
+			edges := []int{100 + epoch + 2*rapid.IntRange(0, 10).Draw(t, "start")}
+			for _, pairs := range rapid.SliceOfN(rapid.IntRange(4, 6), 7, 10).Draw(t, "lengths") {
+				edges = append(edges, edges[len(edges)-1]+2*pairs)
+			}
+			first, last = min(first, edges[0]), max(last, edges[len(edges)-1])
+			later := time.Duration(rapid.IntRange(0, 2000).Draw(t, "later")) * time.Millisecond
+			for _, p := range cutAt(uint32(1+epoch), rapid.Bool().Draw(t, "unseen"), edges...) {
+				p.Time = p.Time.Add(later)
+				places = append(places, p)
+			}
+		}
+		show, notes := ShowWith(places, readCut)
+		expectPictures(t, show, notes, first, last)
+	})
+}
+
+func TestAForkOfOtherPicturesIsKeptAfterAFewAreRead(t *testing.T) {
+	places := append(cutAt(1, false, 0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110), cutAt(2, false, 44, 54, 64, 74, 84, 94, 104, 114)...)
+	read := map[uint64]bool{}
+	show, notes := ShowWith(places, func(p Place) []uint32 {
+		read[p.Seq] = true
+		p.Opening += uint16(1000 * chunk.EpochOf(p.Seq))
+		return readCut(p)
+	})
+	if len(show) != len(places) || len(notes) != 1 || notes[0].Kind != Fork || len(read) > 11 {
+		t.Errorf("the show has %d chunks of %d, with %v, and %d were read", len(show), len(places), notes, len(read))
+	}
+}
+
+// expectPictures checks that each chunk from cutAt joins the one before it, and adds to it.
+func expectPictures(t *rapid.T, show []Place, notes []Note, first, last int) {
+	var spans [][2]int
+	began, reached, joins := first-1, first, true
+	for _, p := range show {
+		from, to := int(p.Opening), int(p.Opening)+int(p.Count)
+		joins = joins && began < from && from <= reached && reached < to
+		began, reached, spans = from, to, append(spans, [2]int{from, to})
+	}
+	if !joins || reached != last || notes != nil {
+		t.Fatalf("of the pictures from %d to %d, the show has %v, with %v", first, last, spans, notes)
+	}
 }
 
 func TestPicturesAreNotCountedOnPastACutToAnotherTelescope(t *testing.T) {

@@ -38,6 +38,8 @@ type run struct {
 	clock *clock
 	loops map[uint32]bool // nil until inLoop needs it
 	alike map[*run]bool   // what sharesPictures has found
+	// skew is how far its dates are from those of a run that it shares no cut with. Its origin could not measure that.
+	skew time.Duration
 }
 
 func (r *run) first() *second { return &r.seconds[0] }

@@ -70,19 +70,25 @@ const (
 
 // Show makes one show of chunks that are sorted by number and then by run. It has each second once, and prefers the copy
 // that viewers were given. A hole in one run is filled from another, so the numbers need not rise.
-func Show[C Placed](chunks []C) ([]C, []Note) { return Part(chunks, ClocksOf(chunks), ByNumber) }
+// It reads no chunk, so it takes runs that share no cut for a fork.
+func Show[C Placed](chunks []C) ([]C, []Note) { return ShowWith(chunks, nil) }
 
-// Part is Show for some of the chunks, with the clocks of all.
-func Part[C Placed](chunks []C, clocks Clocks, order Order) (show []C, _ []Note) {
-	chosen, notes := showOf(placesOf(chunks), clocks, order)
+// ShowWith is Show for a caller that can read chunks.
+func ShowWith[C Placed](chunks []C, read Reader) ([]C, []Note) {
+	return Part(chunks, ClocksOf(chunks), ByNumber, read)
+}
+
+// Part is ShowWith for some of the chunks, with the clocks of all.
+func Part[C Placed](chunks []C, clocks Clocks, order Order, read Reader) (show []C, _ []Note) {
+	chosen, notes := showOf(placesOf(chunks), clocks, order, read)
 	for _, s := range chosen {
 		show = append(show, chunks[s.index])
 	}
 	return show, notes
 }
 
-func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
-	var m merger
+func showOf(places []Place, clocks Clocks, order Order, read Reader) ([]*second, []Note) {
+	m := merger{finder: finder{read, map[[2]*second]bool{}}}
 	all := m.withUniqueNumbers(places)
 	runs := slices.DeleteFunc(runsOf(all, clocks), (*run).isSentLate)
 	keepTogether(runs)

@@ -30,6 +30,14 @@ func PicturesOf(chunk []byte) Pictures {
 	return Pictures{max(1, picturePrint(video)), uint16(picturePrint(video[:1])), uint8(min(len(video), math.MaxUint8))}
 }
 
+// EachPicture returns a print of each of a chunk's pictures.
+func EachPicture(chunk []byte) (prints []uint32) {
+	for _, f := range framesOf(chunk).Video {
+		prints = append(prints, crc32.ChecksumIEEE(f.Data))
+	}
+	return prints
+}
+
 // framesOf takes an opaque chunk for one picture.
 func framesOf(chunk []byte) Content {
 	content, err := Parse(chunk)

@@ -35,6 +35,7 @@ const LONGEST_CHUNK_MS = 30000;
  */
 export async function survey(keepers, node, take, isUsedUp) {
   let [known, waitMs] = [0, RETRY_MS];
+  const read = () => readShow(keepers, node);
   for (;;) {
     /** @type {Set<string>} */
     const asked = new Set();
@@ -50,11 +51,11 @@ export async function survey(keepers, node, take, isUsedUp) {
     const first = Array.from({ length: COMPARED }, () => addList(COMPARED));
     const all = Promise.all(first);
     await Promise.race([all, Promise.race(first).then(() => pause(PATIENCE_MS))]);
-    if (lists > 0 && lists < COMPARED) take({ ...await readShow(node), coverage: "", mayBeShort: false });
+    if (lists > 0 && lists < COMPARED) take({ ...await read(), coverage: "", mayBeShort: false });
     await all;
-    let show = lists ? await readShow(node) : undefined;
+    let show = lists ? await read() : undefined;
     take(show);
-    while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await readShow(node)));
+    while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await read()));
     if (!show?.chunks.length) {
       await pause(RETRY_MS);
     } else if (show.mayBeShort || show.unavailable) {
@@ -68,9 +69,31 @@ export async function survey(keepers, node, take, isUsedUp) {
   }
 }
 
-/** @param {import("./node.js").Node} node @returns {Promise<Show>} */
-async function readShow(node) {
-  const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await node.ask({ kind: "show" });
+/**
+ * Asks the node for the show, and gives it the chunks that it must read for that, two at a time.
+ * @param {import("./keepers.js").Keepers} keepers
+ * @param {import("./node.js").Node} node
+ */
+async function askForShow(keepers, node) {
+  /** @type {Set<string>} */
+  const tried = new Set();
+  for (;;) {
+    const checked = await node.ask({ kind: "show" });
+    const wanted = [...new Set(checked.unread)].filter((name) => !tried.has(name)).slice(0, 2);
+    if (!wanted.length) return checked;
+    await Promise.all(wanted.map(async (name) => {
+      tried.add(name);
+      const answer = await keepers.ask(name);
+      if (typeof answer === "string") return;
+      const { genuine } = await node.ask({ kind: "compare", name, bytes: answer.body });
+      if (!genuine) keepers.shun(answer.from);
+    }));
+  }
+}
+
+/** @param {import("./keepers.js").Keepers} keepers @param {import("./node.js").Node} node @returns {Promise<Show>} */
+async function readShow(keepers, node) {
+  const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await askForShow(keepers, node);
   let [lastSeq, lastMs, positionS] = [NaN, NaN, -1];
   const chunks = new TextDecoder().decode(bytes).split("\n").slice(0, -1).map((line) => {
     const [name, time, keyframe, broke, unseen] = line.split(" ");
