@@ -168,3 +168,23 @@ func TestThePageUnpacksEveryByteOfAModule(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageSaysThatItMustWaitWhileItsProgramIsSlowToCome(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	files, lineIsFree := siteFor(t, origin.Link), make(chan struct{})
+	p := openBrowser(t)
+	p.visit(serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "node.bin") {
+			select {
+			case <-lineIsFree:
+			case <-r.Context().Done():
+			}
+		}
+		files.ServeHTTP(w, r)
+	})))
+	eventually(t, "word that it must wait", func() bool { return p.says("has not finished loading") && p.says("The picture starts by itself.") })
+	close(lineIsFree)
+	p.waitFresh("a slow download")
+}

@@ -20,6 +20,8 @@ const UNANSWERED_S = 8;
 /** With no new chunk for this long, the page turns to a gateway that has some. */
 const STARVED_MS = 8000;
 const MAX_REMEMBERED = 16;
+/** A joiner that must wait is promised word of that within 5 s. */
+const TOLD_WITHIN_MS = 4000;
 
 /** @type {Broadcast} */
 const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
@@ -63,9 +65,17 @@ reword({
   blank: { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_THE_PROGRAM}` },
 });
 
+/** @type {import("../states.js").Words} */
+const SLOW_START = { ...DELAYED, tone: "notice", detail: "The picture starts by itself." };
+/** Whether the page has been open for TOLD_WITHIN_MS. */
+let overdue = false;
+
+/** The node counts a joiner's wait from its own start, which on a full line or a busy computer comes seconds late. @type {typeof describe} */
+const describeInTime = (status, ...rest) => (overdue && (!status || status.state === "joining" && !status.warnings.length) ? SLOW_START : describe(status, ...rest));
+
 const picture = new FedPicture(video);
 /** @type {import("../stage.js").View} */
-const view = { picture, describe, keepers: broadcast.keepers.length, staying: "Leave this page open" };
+const view = { picture, describe: describeInTime, keepers: broadcast.keepers.length, staying: "Leave this page open" };
 const showStage = openStage(view);
 
 /** The gateway's picture, while that is shown. @type {GatewayPicture | undefined} */
@@ -157,8 +167,20 @@ function follow(status) {
   if (!cutOff && !starved) probe = undefined;
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
-  Object.assign(view, { picture, describe });
+  Object.assign(view, { picture, describe: describeInTime });
   showStage({ ...withProgramme, warnings: cutOffBy ? [cutOffBy] : [] });
+}
+
+function watchLive() {
+  let started = false;
+  join(broadcast, picture, (status) => {
+    started = true;
+    follow(asShown(status));
+  }, giveUp, delay);
+  setTimeout(() => {
+    overdue = true;
+    if (!started && view.describe === describeInTime) showStage(null, []);
+  }, TOLD_WITHIN_MS - performance.now());
 }
 
 async function replay() {
@@ -186,4 +208,4 @@ showTrust(true);
 const obstacle = picture.decodable ? missingFeature() : NO_H264;
 if (obstacle) giveUp(obstacle);
 else if (replaying) replay();
-else join(broadcast, picture, (status) => follow(asShown(status)), giveUp, delay);
+else watchLive();
