@@ -5,15 +5,18 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp/kb"
 
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 	"umbra/lab/knownbug"
 )
@@ -112,4 +115,21 @@ func TestReplayFollowsAQuickChangeOfSettings(t *testing.T) {
 	eventually(t, "the replay to reach the larger picture", func() bool {
 		return eval[bool](p, `document.querySelector("video").videoHeight == 720`)
 	})
+}
+
+func TestBrowserShowsEveryPictureAfterASlowCamera(t *testing.T) {
+	t.Parallel()
+	c, err := media.Parse(mediatest.Soundless(t, mediatest.Encoded(t, "-bf 0")))
+	must(t, err)
+	slow := media.Content{Settings: c.Settings, Video: slices.Clone(c.Video[:4])}
+	for i := range slow.Video {
+		slow.Video[i].DTS, slow.Video[i].Length = media.Ticks(i)*media.Second, media.Second
+	}
+	c.Break = true
+	p := openExport(t, mediatest.Chunk(t, slow), mediatest.Chunk(t, c))
+	eventually(t, "the end", func() bool { return eval[bool](p, `video.ended`) })
+	if dropped := eval[int](p, `video.getVideoPlaybackQuality().droppedVideoFrames`); dropped > 0 {
+		err = fmt.Errorf("it dropped %d pictures", dropped)
+	}
+	knownbug.Open(t, "Where an ordinary camera follows one with a picture a second, Chromium drops part of its first second.", err)
 }

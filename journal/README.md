@@ -23,7 +23,7 @@ describes the product as it is today.
 - [An encoder that is late, and one whose clock drifts](source-backlog.md)
 - [All the time that a picture is held counts as its age](held-pictures.md)
 - [Each second that an encoder hands over is archived, lost or unknown](accounting-for-seconds.md)
-- [The end of a replay](replay-end.md)
+- [The end of a replay](replay-end.md), and [its breaks](replay-breaks.md)
 - [Cutting between telescopes, and notes for the audience](telescopes.md)
 - [HLS that is the same on every gateway](gateway.md)
 - [How a chunk is cut into MP4 fragments](fragments.md)

@@ -114,6 +114,19 @@ The guess was that trimming an overlap in the splicer would do. With that alone,
 
 Dropping pictures that the splicer has already written would have been shorter. It has no dates, so it would also drop a clip that is played again.
 
+### Runs that share no cut
+
+Counting needs one twin. Without it, 5 s of a show were exported as 7.7 s, with a fork. The catalogue cannot tell that from two telescopes.
+
+| Option | Verdict |
+| --- | --- |
+| Sign a byte for each picture | It would make a browser's list of the show four times as large, and do nothing for stored archives. Not built. |
+| Sign the picture with the lowest hash, and its place | That costs three bytes, but by calculation links only about seven in eight overlaps of 1.5 s. Not built. |
+| Let each player drop pictures that it has had | Export, the playlist and the page would each need the rule, and the dates. Not built. |
+| **Let the chain read a few chunks** | Chosen. A shared picture then does what a twin does. It costs two fetches if the feeds are level, and 11 at a true fork. |
+
+The first version failed a random test when one feed was 1.2 s later. Origins measure that lateness by their twins, so here the dates keep it, and the check of counts against dates must allow for it.
+
 ## A clock that is set forward
 
 A paused virtual machine and a clock that was wrong from the start give the origin the same readings of all its clocks. Only the outside differs: peers close their connections after 7 s, and a live source breaks off or has a backlog.
@@ -162,4 +175,4 @@ Until a loop has come round once, an encoder that started later looks like a lat
 ## What stays unknown
 
 - If two origins cut one stream at different pictures, `/played` and a gateway leave out the chunk that overlaps, since both pass on whole signed chunks. A trimmed segment would follow a signed break with no keyframe, so players would skip it anyway. Each second of a title card can look like such an overlap: with a keyframe every 10 frames, `/played` had only gaps after a takeover. So a chunk that repeats its own first picture is kept, and the leaving out stops after as many pictures as the last chunk had.
-- If such runs have no chunk that begins at the same picture, and overlap by more than one chunk, the replay keeps both as a fork.
+- If such runs share no cut, and their dates differ by over three chunks or their chunks cannot be fetched, the replay keeps both as a fork.

@@ -52,13 +52,27 @@ A VLC that is starved of processor time still drops frames, and is then garbled 
 With no discontinuity, the sound's format must stay. So the small picture now has as many channels as the full one, with the same sound in each.
 At 37 kbps, synthetic speech had a signal-to-noise ratio of 19.6 dB in two equal channels, and 16.0 dB in one. ffmpeg's own mix to one channel had also been 3 dB louder than the source.
 
-mpv needed nothing to play on. On `/live.ts` it stood for 0.08 to 0.7 s, and on HLS for 0.1 to 1.2 s. The longer times were not traced.
+## mpv
+
+mpv needed nothing to play on. On `/live.ts` it stood for 0.08 to 0.7 s, and on HLS for 0.1 to 1.2 s.
+The guess was that a reload had come just too early for the first small segment. A log of its requests showed the stall with no such miss. mpv had started with one segment in hand, and it pauses for a second whenever it runs dry.
+
+These are changes down, with a keyframe every 3 s, for six players that were opened 1.15 s apart.
+
+| Its first playlist | From live | Stood for over 0.5 s |
+| --- | --- | --- |
+| As it is | 2.8 to 4.4 s | 2 of 6 |
+| Waits until a keyframe is the third file from the end, where mpv starts | 3.4 to 4.4 s | 4 of 12 |
+| **Waits until it is the fourth, and leaves out the last** | 4.4 to 5.2 s | None of 18. The longest was 0.45 s. |
+
+So mpv on HLS is about 1.3 s further from live than it was, and may start up to 3 s later.
 
 ## Gateways
 
 `/live.m3u8` stays the full picture's list of segments, since scripts read it. The new names begin with `/live` too, so the published nginx recipe passes them on.
 The master playlist takes its rates from the signed slices, so gateways agree. The small variant keeps the full one's count of breaks, because variants must.
 A change between encoding and thinning therefore has a new `EXT-X-MAP` and no discontinuity. hls.js stood for 0.2 s there, mpv for 0.3 s, and VLC for 1.0 s.
+VLC now gets the 40 copies there too. In runs of one and two, it stood for 1.06 s without them when ffmpeg failed, and for 0.36 to 0.37 s with them.
 
 The page lets hls.js choose by the line. hls.js moves up at any segment, and the picture then stood until the next keyframe. In a show with sound it also loads the last second again.
 
