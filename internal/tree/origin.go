@@ -321,14 +321,11 @@ func (o *Origin) Status(now unit.Instant) Status {
 	if o.Slicer != nil {
 		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
 	}
-	s.Origin.People, s.Audience = o.census.People(now), int(o.watching)
-	if people := s.Origin.People; people != nil {
-		s.Origin.Caveats = o.census.Caveats(now, *people)
+	s.Audience, s.Origin.Reached, s.Origin.Played = int(o.watching), o.reached, o.played
+	var small *census.Total
+	if o.node.Twin != nil {
+		small = o.smallCensus
 	}
-	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
-	s.Origin.Played = o.played
-	if o.node.Twin != nil && o.smallCensus != nil {
-		s.Origin.addSmall(now, &o.census, o.smallCensus)
-	}
+	s.Origin.addPeople(now, &o.census, small)
 	return s
 }

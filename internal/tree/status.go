@@ -79,22 +79,15 @@ type OriginStatus struct {
 	Jumps         int              // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
-// addSmall adds the people who count themselves in the small picture's tree. For the full picture's quality, they are all in its queue.
-func (s *OriginStatus) addSmall(now unit.Instant, full, small *census.Total) {
-	s.Quality.AddQueue(small.Quality(now))
-	both := census.PeopleOf(now, full, small)
-	if both == nil {
-		s.People = nil
-		return
+// addPeople fills in what the census has found. small may be nil. For the full picture's quality, its people are all in the queue.
+func (s *OriginStatus) addPeople(now unit.Instant, full, small *census.Total) {
+	s.Quality = full.Quality(now)
+	if small != nil {
+		s.Quality.AddQueue(small.Quality(now))
 	}
-	s.People, s.Caveats = &both[0], full.Caveats(now, both[0])
-	people := both[1]
-	s.Small, s.People.Behind, s.People.Queued = people.Watching, s.People.Behind+people.Behind, s.People.Queued+people.Queued
-	caveats := small.Caveats(now, people)
-	s.SmallByNeed = min(caveats.AllSlow, s.Small)
-	s.Caveats.TooSlow += min(caveats.TooSlow, caveats.AllSlow-s.SmallByNeed)
-	s.Caveats.OutOfReach += caveats.OutOfReach
-	s.Caveats.Unheard = census.Unheard(now, s.People.Watching+s.Small+s.People.Behind+s.People.Queued, full, small)
+	if f := census.Read(now, full, small); f != nil {
+		s.People, s.Small, s.SmallByNeed, s.Caveats = &f.People, f.Small, f.SmallByNeed, f.Caveats
+	}
 }
 
 // status fills in what is common to all nodes.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ const unheardDelay = 20 * time.Second
 // Unanswered is how many browsers the origin says are calling it in vain. Its counts may lack those too.
 // Some of them may be counted all the same, but they cannot be more than everybody who is there.
 const Unanswered Figure = "unanswered"
+
+// Everybody is the sum of the four counts of people. It cannot be more than were there, whatever their states.
+const Everybody Figure = "everybody"
 
 // NotKnown is the value of a figure that the origin says it does not know.
 const NotKnown = -1
@@ -171,7 +175,7 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 	for _, origin := range cn.run.origins.peers {
 		cn.judgeOrigin(origin, r, viewers)
 	}
-	for _, name := range []Figure{Watching, Small, Behind, Queue, Unheard, Unanswered, Archived} {
+	for _, name := range []Figure{Watching, Small, Behind, Queue, Everybody, Unheard, Unanswered, Archived} {
 		switch f := r.Figures[string(name)]; {
 		case f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported:
 			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
@@ -187,7 +191,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 		Unheard:  cn.peopleIn(origin, viewers, nil, stateLive, stateIdle, stateEnded, stateBehind, stateQueued, stateJoining),
 		Archived: cn.archivedItems(origin),
 	}
-	truths[Unanswered] = truths[Unheard]
+	truths[Unanswered], truths[Everybody] = truths[Unheard], truths[Unheard]
 	for _, f := range []Figure{Watching, Small, Behind, Queue} {
 		truths[f] = cn.people(origin, viewers, func(v viewer) (spans, spans) { return v.belongs(f) })
 	}
@@ -204,7 +208,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	notAlone := cn.run.origins.notAlone(origin)
 	for _, id := range cn.run.peers[origin] {
 		unheard, counted := peopleShown(cn.run.procs[id].readings)
-		for _, seen := range cn.run.procs[id].readings {
+		for _, seen := range slices.Concat(cn.run.procs[id].readings, sums(counted)) {
 			if seen.figure == StandingBy {
 				continue
 			}
@@ -257,6 +261,16 @@ func peopleShown(readings []reading) (unheard, counted map[time.Duration]int) {
 		}
 	}
 	return unheard, counted
+}
+
+// sums returns the readings of Everybody, for the times at which the origin knew its counts.
+func sums(counted map[time.Duration]int) (readings []reading) {
+	for _, at := range slices.Sorted(maps.Keys(counted)) {
+		if counted[at] >= 0 {
+			readings = append(readings, reading{Everybody, at, counted[at]})
+		}
+	}
+	return readings
 }
 
 func slack(count int) int { return max(1, int(figureShare*float64(count))) }

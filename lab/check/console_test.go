@@ -24,6 +24,7 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		"unheard who left long ago":  {45, Watching, 5, func(r run) { r.Console.SawFigure(0, at(45), Unheard, 5) }, true},
 		"the rest are unanswered":    {10, Watching, 6, func(r run) { r.Console.SawFigure(0, at(10), Unanswered, 4) }, false},
 		"more unanswered than all":   {10, Watching, 6, func(r run) { r.Console.SawFigure(0, at(10), Unanswered, 12) }, true},
+		"counted twice":              {10, Watching, 11, func(r run) { r.Console.SawFigure(0, at(10), Queue, 1) }, true},
 		"a false peak":               {22, Watching, 12, nil, true},
 		"4.9 s old":                  {24.9, Watching, 10, nil, false},
 		"5.1 s old":                  {25.1, Watching, 10, nil, true},

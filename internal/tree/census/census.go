@@ -24,6 +24,8 @@ func CrowdPause(peers uint32) time.Duration {
 // secondOf returns the number of the second that holds a time on the origin's clock.
 func secondOf(origin unit.Instant) uint32 { return uint32(origin / unit.Instant(time.Second)) }
 
+func startOf(second uint32) unit.Instant { return unit.Instant(second) * unit.Instant(time.Second) }
+
 // current reports whether a second's count is still of use. A viewer's clock may run a little ahead.
 func current(second, now uint32) bool {
 	age := int32(now - second)

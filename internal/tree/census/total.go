@@ -56,47 +56,18 @@ func (t *Total) addBatch(now unit.Instant, b wire.Batch) {
 	}
 }
 
-// People returns the figures of the fullest recent second, or nil if the origin has not listened for long enough to know them.
-// Those who are cut off take longest to be heard from, so a young second is used only if neither watching nor behind is lower.
-// The queue reports at a pace of its own, so its fullest second is chosen separately.
+// People returns those of this tree alone, or nil. See Read.
 func (t *Total) People(now unit.Instant) *wire.People {
-	people := PeopleOf(now, t)
-	if people == nil {
+	f := Read(now, t, nil)
+	if f == nil {
 		return nil
 	}
-	return &people[0]
+	return &f.People
 }
 
-// PeopleOf returns People for each of several trees, or nil. It takes the same second in all, so that one who changes trees counts once.
-func PeopleOf(now unit.Instant, trees ...*Total) []wire.People {
-	for _, t := range trees {
-		if t.stalled(now) || now.Sub(t.listenedFrom) < tuning.CountLife {
-			return nil
-		}
-	}
-	best := make([]wire.People, len(trees))
-	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
-		age := now.Sub(unit.Instant(second) * unit.Instant(time.Second))
-		settled, noneLower := true, true
-		var moreAdmitted, moreQueued int
-		for i, t := range trees {
-			p := t.tallyOf(second).People
-			settled = settled && age >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+2*tuning.CountTravel
-			noneLower = noneLower && p.Watching >= best[i].Watching && p.Behind >= best[i].Behind
-			moreAdmitted += int(admitted(p)) - int(admitted(best[i]))
-			moreQueued += int(p.Queued) - int(best[i].Queued)
-		}
-		for i, t := range trees {
-			p := t.tallyOf(second).People
-			if settled && moreAdmitted >= 0 || noneLower {
-				best[i].Watching, best[i].Behind = p.Watching, p.Behind
-			}
-			if moreQueued >= 0 {
-				best[i].Queued = p.Queued
-			}
-		}
-	}
-	return best
+// listening reports whether the origin has been running for all the seconds that it could show.
+func (t *Total) listening(now unit.Instant) bool {
+	return !t.stalled(now) && now.Sub(t.listenedFrom) >= tuning.CountLife
 }
 
 func admitted(p wire.People) uint32 { return p.Watching + p.Behind }

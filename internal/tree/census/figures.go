@@ -1,0 +1,97 @@
+package census
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// Figures are the people who counted themselves in one second. Nobody does that twice, so nobody is in two figures.
+type Figures struct {
+	wire.People        // Watching is of the full picture alone
+	Small       uint32 // watch the small picture
+	SmallByNeed uint32 // those of them who have a slow line, or save data
+	Caveats
+}
+
+// Caveats are what must be said beside the counts of people, so that they do not mislead.
+type Caveats struct {
+	// Age is how long ago the people were counted.
+	Age time.Duration
+	// Unheard is how many more were counted in another second of the last fifteen. They may have come or left, or their counts may have been lost.
+	Unheard uint32
+	// Unanswered are browsers that the origin has had no room to connect, and so to count. The node's driver fills it in.
+	Unanswered int
+	// Stuck are those of the queue whom more room would not help.
+	wire.Stuck
+}
+
+// Read returns the figures of one recent second, or nil if the origin has not listened for long enough to know them. small may be nil.
+//
+// The oldest second has had the most time for its counts to arrive, but a relay may have died with some.
+// So a later one is taken if none of its figures is lower, or if it has more people and has had time enough.
+func Read(now unit.Instant, full, small *Total) *Figures {
+	if !full.listening(now) || small != nil && !small.listening(now) {
+		return nil
+	}
+	var best Figures
+	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
+		f := figuresOf(second, full, small)
+		f.Age = now.Sub(startOf(second))
+		if f.covers(best) || f.settled() && f.everybody() > best.everybody() {
+			best = f
+		}
+	}
+	best.Unheard = max(mostLately(now, full, small), best.everybody()) - best.everybody()
+	return &best
+}
+
+func figuresOf(second uint32, full, small *Total) Figures {
+	f, s := full.tallyOf(second), wire.Tally{}
+	if small != nil {
+		s = small.tallyOf(second)
+	}
+	sum := Figures{
+		People: wire.People{Watching: f.Watching, Behind: f.Behind + s.Behind, Queued: f.Queued + s.Queued},
+		Small:  s.Watching, SmallByNeed: min(s.TooSlow, s.Watching),
+	}
+	sum.TooSlow = min(f.TooSlow+s.TooSlow-sum.SmallByNeed, sum.Queued)
+	sum.OutOfReach = min(f.OutOfReach+s.OutOfReach, sum.Queued-sum.TooSlow)
+	return sum
+}
+
+func (f Figures) everybody() uint32 { return everybody(f.People) + f.Small }
+
+// covers reports whether no figure is lower than the other's.
+func (f Figures) covers(other Figures) bool {
+	return f.Watching >= other.Watching && f.Small >= other.Small && f.Behind >= other.Behind && f.Queued >= other.Queued
+}
+
+// settled reports whether those who have no parent, and so take longest to be heard from, have had their turn.
+func (f Figures) settled() bool {
+	return f.Age >= min(CrowdPause(f.everybody()), tuning.OrphanRetry)+2*tuning.CountTravel
+}
+
+// mostLately returns the most people that any recent second has counted. It adds the trees up, so that one who changes trees is not missed.
+func mostLately(now unit.Instant, full, small *Total) (most uint32) {
+	for age := range uint32(RecentSeconds + tuning.CountSeconds) {
+		people := full.countedIn(secondOf(now) - age)
+		if small != nil {
+			people += small.countedIn(secondOf(now) - age)
+		}
+		most = max(most, people)
+	}
+	return most
+}
+
+// countedIn returns all who were counted in a recent second.
+func (t *Total) countedIn(second uint32) uint32 {
+	if second < t.ledger.next {
+		return t.ledger.people[second%RecentSeconds]
+	}
+	return everybody(t.tallyOf(second).People)
+}
+
+func everybody(p wire.People) uint32 { return admitted(p) + p.Queued }
