@@ -22,7 +22,7 @@ type counter struct {
 	filled   uint32       // likewise, the lost seconds that the other picture played
 	passedAt unit.Instant // when counts last went to a parent or to the origin
 	repeatAt unit.Instant
-	spokeFor unit.Instant // the last second, on the origin's clock, in which this node counted the person
+	counted  census.Person // only the full node's is used
 
 	// From the origin's last answer.
 	answeredAt netip.AddrPort
@@ -33,21 +33,50 @@ type counter struct {
 	waitingSince unit.Instant
 }
 
-// self returns the viewer's own part of the count.
+// full returns the process's node in the full picture's tree.
+func (c *counter) full() *Upstream {
+	if c.u.node.Small() {
+		return c.u.twin
+	}
+	return c.u
+}
+
+// clock returns a time that the origin's clock has reached, or zero. A process's two nodes use whichever of their clocks is nearer to it.
+func (c *counter) clock(now unit.Instant) unit.Instant {
+	reached := c.u.player.Clock.Reached(now)
+	if c.u.node.Twin == nil {
+		return reached
+	}
+	// If they differ by more, one is from an earlier run of the origin.
+	if other := c.u.twin.player.Clock.Reached(now); reached == 0 || other.Sub(reached) < tuning.CountLife {
+		return max(reached, other)
+	}
+	return reached
+}
+
+// self returns the person's part of the count.
 func (c *counter) self(now unit.Instant) (p wire.People) {
-	u := c.u
-	if !c.person || u.node.Quitting || !c.speaks(now) {
+	if !c.person || c.u.node.Quitting {
 		return p
 	}
-	switch u.player.State() {
+	switch c.u.player.State() {
 	case playout.Live, playout.SourceIdle, playout.Ended:
 		p.Watching = 1
 	case playout.Behind:
 		p.Behind = 1
 	case playout.Queued:
 		p.Queued = 1
+	case playout.Joining: // the small node may be much younger than the person's wait
+		if c.hasWaited(now) && c.full().player.State() == playout.Queued {
+			p.Queued = 1
+		}
 	}
 	return p
+}
+
+// hasWaited reports whether the person has been there for longer than joining takes.
+func (c *counter) hasWaited(now unit.Instant) bool {
+	return now.Sub(c.full().asker.born) > tuning.QueuedAfter
 }
 
 // speaks reports whether this node counts the person. Only one of a process's two does.
@@ -58,16 +87,9 @@ func (c *counter) speaks(now unit.Instant) bool {
 	return !c.u.countsInSmall(now)
 }
 
-// countSelf adds the viewer, and how its picture is, to the second that has begun.
-func (c *counter) countSelf(now, origin unit.Instant) {
-	self, player := c.self(now), c.u.player
-	// The two nodes begin a second at slightly different moments, and the person may change pictures in between.
-	second := origin - origin%unit.Instant(time.Second)
-	if twin := c.u.twin; twin != nil && twin.counter.spokeFor == second {
-		self = wire.People{}
-	} else if self != (wire.People{}) {
-		c.spokeFor = second
-	}
+// countSelf adds the person, and how the picture is, to the second that has begun. self is zero if the other node counts the person.
+func (c *counter) countSelf(now, origin unit.Instant, self wire.People) {
+	player := c.u.player
 	var picture wire.Picture
 	lost := c.losses.Read(now, player)
 	filled := c.losses.Filled(player)
@@ -110,17 +132,28 @@ func (c *counter) stuck(now unit.Instant) (why wire.Stuck) {
 
 func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.trouble >= stuck }
 
+// count has the person counted once in each second: by this node, by its twin, or by the origin while neither knows the time.
+func (c *counter) count(now unit.Instant) {
+	origin, speaks := c.clock(now), c.speaks(now)
+	takes := speaks && c.full().counter.counted.Take(origin)
+	switch {
+	case takes:
+		c.countSelf(now, origin, c.self(now))
+	case c.relay.Due(origin):
+		c.countSelf(now, origin, wire.People{})
+	}
+	switch {
+	case origin != 0 || !speaks:
+		c.waitingSince = 0
+	case c.waitingSince == 0 && c.hasWaited(now) && c.self(now).Queued > 0:
+		c.waiterID, c.waitingSince = c.u.node.Rand.Uint32(), now
+	}
+}
+
 // advance needs no deadline of its own, because a node is called many times a second.
 func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
-	if origin := u.player.Clock.Reached(now); c.relay.Due(origin) {
-		c.countSelf(now, origin)
-	} else if origin == 0 && c.waitingSince == 0 && c.self(now).Queued > 0 && now.Sub(u.asker.born) > tuning.QueuedAfter {
-		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
-	}
-	if c.waitingSince != 0 && !c.speaks(now) {
-		c.waitingSince = 0
-	}
+	c.count(now)
 	if c.cutOff() {
 		c.report(now)
 		return
@@ -136,7 +169,7 @@ func (c *counter) advance(now unit.Instant, round bool) {
 // report sends the origin the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
 	// Nearly every joiner has a parent in the small tree before its counts are too old, and the origin could not connect to them all.
-	arriving := c.u.node.Small() && now.Sub(c.u.asker.born) < tuning.CountLife
+	arriving := c.u.node.Small() && now.Sub(c.full().asker.born) < tuning.CountLife
 	if arriving || now.Sub(c.passedAt) < c.pause() || c.waitingSince == 0 && !c.relay.Holds() {
 		return
 	}
@@ -202,11 +235,11 @@ func (c *counter) onWelcome(m *wire.Welcome) {
 	}
 }
 
-// onTime takes the first time that the origin has signed for the viewer. The viewer counts itself from the next second on.
-// The origin has counted it until then if it has waited long, and a joiner that waited only for a moment was not in the queue.
+// onTime takes the first time that the origin has signed for the viewer. The origin may have counted it in this second, so it counts itself from the next.
 func (c *counter) onTime(now unit.Instant) {
-	c.waitingSince = 0
-	c.relay.CountSelf(c.u.player.Clock.Reached(now), wire.People{})
+	if full := c.full(); full.counter.counted == (census.Person{}) {
+		full.counter.counted.Take(c.clock(now))
+	}
 }
 
 func (s source) Count(_ unit.Instant, from *census.Link, m *wire.Count) {
