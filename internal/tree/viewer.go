@@ -71,6 +71,7 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		if v.node.Named {
 			v.node.Conns.AskedAtLink(now, p.Addr, m.Self.Reach)
 		}
+		v.up.TakeCounts(now, m)
 		v.desk.Answer(now, p.Addr, m)
 	}
 	// Without the stream its notes may be old. They are still of use to an origin that has lost its disk.

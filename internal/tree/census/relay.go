@@ -20,7 +20,8 @@ type Relay struct {
 	held    tallies // not passed on yet
 	repeat  bool    // the last Count has been sent only once
 	batches []wire.Batch
-	awaited *Link // a child far down a long list that had not been heard from at the last look, or nil
+	taken   *[wire.MaxTallies]taken // nil unless the viewer is a server
+	awaited *Link                   // a child far down a long list that had not been heard from at the last look, or nil
 }
 
 // Due reports whether a new second has begun at this time on the origin's clock, so that CountSelf must be called.
@@ -107,7 +108,7 @@ func (r *Relay) Holds() bool {
 	return r.HoldsNew() || slices.ContainsFunc(r.batches, func(b wire.Batch) bool { return current(b.Second, r.second) })
 }
 
-// Batches returns what a viewer with no parent tells the origin. Earlier batches are repeated, in case a question was lost.
+// Batches returns what a viewer with no parent tells the origin or a server. Earlier batches are repeated, in case a question was lost.
 func (r *Relay) Batches(random *rand.Rand) []wire.Batch {
 	r.batches = r.Told()
 	for _, t := range r.take() {
@@ -121,6 +122,9 @@ func (r *Relay) Told() []wire.Batch {
 	r.batches = slices.DeleteFunc(r.batches, func(b wire.Batch) bool { return !current(b.Second, r.second) })
 	return slices.Clone(r.batches)
 }
+
+// ForgetTold must be called before batches go to another party, which could not know a repeated one for a repeat.
+func (r *Relay) ForgetTold() { r.batches = nil }
 
 func (r *Relay) take() []wire.Tally {
 	held := r.held.list(r.second)

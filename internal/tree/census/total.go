@@ -40,18 +40,7 @@ func (t *Total) Receive(now unit.Instant, from *Link, m *wire.Count) {
 
 // ReceiveAsk takes the counts of a viewer that has no parent.
 func (t *Total) ReceiveAsk(now unit.Instant, m *wire.Ask) {
-	for _, b := range m.Batches {
-		t.addBatch(now, b)
-	}
-	if w := m.Waiter; w != nil {
-		for second := secondOf(now.Add(-min(w.Waited, tuning.CountLife))); second <= secondOf(now); second++ {
-			t.addBatch(now, wire.Batch{ID: w.ID, Tally: wire.Tally{Second: second, People: wire.People{Queued: 1}}})
-		}
-	}
-}
-
-func (t *Total) addBatch(now unit.Instant, b wire.Batch) {
-	if current(b.Second, secondOf(now)) {
+	for b := range batchesIn(now, m) {
 		t.direct[b.Second%wire.MaxTallies].add(b)
 	}
 }

@@ -405,6 +405,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	}
 	if !q.toOrigin {
 		a.unanswered = 0
+		u.counter.onEntryAnswer(q.to, m)
 	}
 	if n.Rate == 0 || m.Rate != 0 && q.toOrigin && u.detached() { // it has no slices to learn of a change from
 		n.Rate = m.Rate

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -24,6 +25,11 @@ type counter struct {
 	repeatAt unit.Instant
 	counted  census.Person // only the full node's is used
 
+	// While the viewer has no parent, its counts go to one party: this server, or the origin if it is zero.
+	server netip.AddrPort
+	// heardServer has answered the viewer since that last had a parent.
+	heardServer netip.AddrPort
+
 	// From the origin's last answer.
 	answeredAt netip.AddrPort
 	retry      time.Duration // zero unless it queued the viewer
@@ -31,6 +37,7 @@ type counter struct {
 	// The origin counts a joiner that is queued before it has learnt the time. waitingSince is zero for any other.
 	waiterID     uint32
 	waitingSince unit.Instant
+	waitToldAt   unit.Instant
 }
 
 // full returns the process's node in the full picture's tree.
@@ -155,10 +162,12 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
 	c.count(now)
 	if c.cutOff() {
+		c.chooseParty()
 		c.report(now)
 		return
 	}
-	if c.passedAt = now; round {
+	c.passedAt, c.heardServer = now, netip.AddrPort{}
+	if round {
 		c.repeat(now)
 	}
 	if m := c.relay.Send(&u.parent.link.counted, u.indoors.counted, round); m != nil {
@@ -166,7 +175,30 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	}
 }
 
-// report sends the origin the counts that no question has taken along.
+// chooseParty has a viewer that spares the origin give its counts to a server that is known to be up.
+func (c *counter) chooseParty() {
+	var server netip.AddrPort
+	if c.u.asker.sparesOrigin() {
+		server = c.heardServer
+	}
+	if server == c.server {
+		return
+	}
+	c.server = server
+	c.relay.ForgetTold()
+	if c.waitingSince != 0 {
+		c.waitingSince = max(c.waitingSince, c.waitToldAt)
+	}
+}
+
+// onEntryAnswer notes an answer from a peer other than the origin.
+func (c *counter) onEntryAnswer(from netip.AddrPort, m *wire.Welcome) {
+	if len(m.Servers) > 0 || slices.Contains(c.u.node.OwnServers(), from) {
+		c.heardServer = from
+	}
+}
+
+// report sends the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
 	// Nearly every joiner has a parent in the small tree before its counts are too old, and the origin could not connect to them all.
 	arriving := c.u.node.Small() && now.Sub(c.full().asker.born) < tuning.CountLife
@@ -174,7 +206,7 @@ func (c *counter) report(now unit.Instant) {
 		return
 	}
 	m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted}
-	c.addTo(now, m)
+	c.fill(now, m)
 	c.passedAt = now
 	c.send(now, m)
 }
@@ -190,6 +222,10 @@ func (c *counter) repeat(now unit.Instant) {
 
 func (c *counter) send(now unit.Instant, m *wire.Ask) {
 	n := c.u.node
+	if c.server.IsValid() {
+		n.Conns.SendPlain(now, c.server, m)
+		return
+	}
 	for _, to := range n.Conns.Origins {
 		if to == c.u.asker.originAddr() || !c.addressWorks() {
 			n.Conns.SendPlain(now, to, m)
@@ -202,6 +238,9 @@ func (c *counter) addressWorks() bool { return c.answeredAt == c.u.asker.originA
 
 // pause is the time between reports. It grows with the queue or the audience, to spare the origin's line.
 func (c *counter) pause() time.Duration {
+	if c.server.IsValid() {
+		return time.Second
+	}
 	if c.retry > 0 || c.waitingSince != 0 {
 		return max(tuning.QueueReport, c.retry/(tuning.MostQueueRetry/tuning.LongQueueReport))
 	}
@@ -215,16 +254,24 @@ func (c *counter) pause() time.Duration {
 	return census.CrowdPause(audience)
 }
 
-// addTo gives the origin the counts that have no parent to go to.
+// addTo has a message to the origin take the counts along, if they are for the origin.
 func (c *counter) addTo(now unit.Instant, m *wire.Ask) {
-	if c.cutOff() {
-		m.Batches = c.relay.Batches(c.u.node.Rand)
+	if c.server.IsValid() {
+		return
 	}
+	c.fill(now, m)
 	if c.addressWorks() {
 		c.passedAt = now
 	}
+}
+
+// fill adds the counts that have no parent to go to.
+func (c *counter) fill(now unit.Instant, m *wire.Ask) {
+	if c.cutOff() {
+		m.Batches = c.relay.Batches(c.u.node.Rand)
+	}
 	if c.waitingSince != 0 {
-		m.Waiter = &wire.Waiter{ID: c.waiterID, Waited: min(now.Sub(c.waitingSince), tuning.CountLife)}
+		m.Waiter, c.waitToldAt = &wire.Waiter{ID: c.waiterID, Waited: min(now.Sub(c.waitingSince), tuning.CountLife)}, now
 	}
 }
 
@@ -244,4 +291,11 @@ func (c *counter) onTime(now unit.Instant) {
 
 func (s source) Count(_ unit.Instant, from *census.Link, m *wire.Count) {
 	s.counter.relay.Receive(from, m)
+}
+
+// TakeCounts has a server pass on the counts of a viewer that has no parent.
+func (u *Upstream) TakeCounts(now unit.Instant, m *wire.Ask) {
+	if full := u.node.Full(); m.Purpose == wire.ToBeCounted && (full.Named || len(full.Serving) > 0) {
+		u.counter.relay.ReceiveAsk(u.counter.clock(now), m)
+	}
 }
