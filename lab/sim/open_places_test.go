@@ -50,7 +50,10 @@ func firstShowingAtSize(t *testing.T, s *scenario.Scenario, find func(*report.Re
 func TestTheQueueIsCountedInARush(t *testing.T) {
 	s := load(t, "big-server-lost")
 	s.Faults, s.MeasureFrom, s.Duration = nil, 10, 29
-	knownbug.Open(t, "In a crowd of thousands, people who have no parent can be missing from the console's counts for some seconds.", firstShowingAtSize(t, s, wrongCountOfPeople))
+	seen := firstShowingAtSize(t, s, wrongCountOfPeople)
+	if seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestNoViewerInACrowdLosesToAJoiner(t *testing.T) {

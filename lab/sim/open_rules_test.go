@@ -50,7 +50,7 @@ func breachOf(kinds ...string) func(*report.Report) any {
 }
 
 func wrongCountOfPeople(r *report.Report) any {
-	for _, name := range []check.Figure{check.Watching, check.Small, check.Behind, check.Queue, check.Unheard} {
+	for _, name := range []check.Figure{check.Watching, check.Small, check.Behind, check.Queue, check.Everybody, check.Unheard} {
 		if f := r.Figures[string(name)]; f.Wrong > 0 {
 			return fmt.Sprint(name, ": ", f)
 		}

@@ -5,7 +5,8 @@ import (
 	"umbra/internal/tree"
 )
 
-// Audience counts the people of a broadcast. Each is in one of the first four figures.
+// Audience counts the people of a broadcast. The first four figures are of one second, and nobody is in two of them.
+// They lack those whose counts have not arrived.
 type Audience struct {
 	Watching int `json:"watching"` // playing the full picture
 	Small    int `json:"small"`    // playing the small picture
@@ -15,7 +16,9 @@ type Audience struct {
 	NoPicture int `json:"no_picture"`
 	// SmallByNeed is the part of Small that has a slow line, or saves data.
 	SmallByNeed int `json:"small_by_need"`
-	// Unheard were counted lately and are not now. Each of the four figures may be too low by that many, unless they have left.
+	// CountAgeS is how long ago that second began.
+	CountAgeS float64 `json:"count_age_s"`
+	// Unheard is how many more were counted in another recent second. They have just come or left, or their counts were lost.
 	Unheard int `json:"unheard"`
 	// Unanswered are browsers that are calling faster than the origin can connect them. The figures may lack those too.
 	Unanswered int `json:"unanswered"`
@@ -47,7 +50,7 @@ func audienceOf(origin tree.Status) *Audience {
 	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued), NoPicture: int(p.Behind + p.Queued),
 		Small: int(origin.Origin.Small), SmallByNeed: int(origin.Origin.SmallByNeed), DarkShare: q.Recent.DarkShare(),
-		Unheard: int(c.Unheard), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
+		CountAgeS: c.Age.Seconds(), Unheard: int(c.Unheard), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
 	everybody, unable := a.Watching+a.Small+a.NoPicture, a.SmallByNeed+a.QueueTooSlow

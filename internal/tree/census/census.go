@@ -1,9 +1,9 @@
 // Package census counts the people of a broadcast.
 //
 // Each viewer counts itself once in each second of the origin's clock. These counts are added up on
-// their way to the origin, and each is passed on exactly once: to the parent of the moment, or with a question
-// to the origin if there is no parent. A subtree that moves is therefore never counted twice. A relay that
-// dies loses the counts that it held, so the origin shows the fullest of the last few seconds.
+// their way to the origin, and each is passed on exactly once: to the parent of the moment, or to the origin
+// or a server if there is no parent. A subtree that moves is therefore never counted twice. A relay that
+// dies loses the counts that it held, so the origin shows the fullest of the last few seconds, and says which.
 package census
 
 import (

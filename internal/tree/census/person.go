@@ -1,21 +1,27 @@
 package census
 
-import "umbra/internal/base/unit"
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
 
 // Person makes sure that somebody is counted once in each second, whichever of the viewer's two nodes does it.
-type Person struct{ second uint32 }
-
-// Take reports whether the person has yet to be counted in the second that holds this time on the origin's clock. The caller must then do that.
-func (p *Person) Take(origin unit.Instant) bool {
-	if !newSecond(origin, p.second) {
-		return false
+type Person struct {
+	turns [wire.MaxTallies]struct {
+		second uint32
+		at     unit.Instant // on the local clock
 	}
-	p.second = secondOf(origin)
-	return true
 }
 
-// newSecond reports whether a second has begun since the last. A clock that is corrected a little backwards does not bring a second round again.
-func newSecond(origin unit.Instant, last uint32) bool {
-	now := secondOf(origin)
-	return origin != 0 && (now > last || !current(last, now))
+// Take reports whether the person has yet to be counted in the second that holds this time on the origin's clock. The caller must then do that.
+// A clock that steps back does not bring a second round again while its first count can still be shown.
+func (p *Person) Take(now, origin unit.Instant) bool {
+	second := secondOf(origin)
+	turn := &p.turns[second%wire.MaxTallies]
+	if origin == 0 || turn.second == second && now.Sub(turn.at) < tuning.CountLife {
+		return false
+	}
+	turn.second, turn.at = second, now
+	return true
 }

@@ -25,7 +25,11 @@ type Relay struct {
 }
 
 // Due reports whether a new second has begun at this time on the origin's clock, so that CountSelf must be called.
-func (r *Relay) Due(origin unit.Instant) bool { return newSecond(origin, r.second) }
+// A clock that is corrected a little backwards does not bring a second round again.
+func (r *Relay) Due(origin unit.Instant) bool {
+	now := secondOf(origin)
+	return origin != 0 && (now > r.second || !current(r.second, now))
+}
 
 // CountSelf adds the viewer to the second that has begun.
 func (r *Relay) CountSelf(origin unit.Instant, self wire.People) {

@@ -142,7 +142,7 @@ func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.t
 // count has the person counted once in each second: by this node, by its twin, or by the origin while neither knows the time.
 func (c *counter) count(now unit.Instant) {
 	origin, speaks := c.clock(now), c.speaks(now)
-	takes := speaks && c.full().counter.counted.Take(origin)
+	takes := speaks && c.full().counter.counted.Take(now, origin)
 	switch {
 	case takes:
 		c.countSelf(now, origin, c.self(now))
@@ -285,7 +285,7 @@ func (c *counter) onWelcome(m *wire.Welcome) {
 // onTime takes the first time that the origin has signed for the viewer. The origin may have counted it in this second, so it counts itself from the next.
 func (c *counter) onTime(now unit.Instant) {
 	if full := c.full(); full.counter.counted == (census.Person{}) {
-		full.counter.counted.Take(c.clock(now))
+		full.counter.counted.Take(now, c.clock(now))
 	}
 }
 
