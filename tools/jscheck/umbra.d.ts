@@ -73,6 +73,7 @@ interface OriginStatus {
   small_by_need?: number;
   behind: number;
   queue: number;
+  count_age_s?: number;
   unheard?: number;
   unanswered?: number;
   queue_too_slow?: number;

@@ -51,9 +51,10 @@ function showAudience(status) {
 
 /** Says what the counts of people leave out. @param {Status["origin"]} origin */
 function describeCaveats(origin) {
-  const { unheard, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+  const { count_age_s: age, unheard, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
   return [
-    unheard && `Not heard from in the last few seconds: ${count(unheard)}. They may have left, or be missing from these counts.`,
+    age !== undefined && `At least this many people were there ${Math.max(1, Math.ceil(age))} s ago. Anyone whose report has not arrived is missing.`,
+    unheard && `Counted a few seconds earlier or later, and not then: ${count(unheard)}. They have just come or left, or are missing from these counts.`,
     unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
     byNeed && `On the small picture because of a slow line, or by choice: ${count(byNeed)}.`,
     outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
