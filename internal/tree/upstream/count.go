@@ -51,7 +51,7 @@ func (c *counter) full() *Upstream {
 // clock returns a time that the origin's clock has reached, or zero. A process's two nodes use whichever of their clocks is nearer to it.
 func (c *counter) clock(now unit.Instant) unit.Instant {
 	reached := c.u.player.Clock.Reached(now)
-	if c.u.node.Twin == nil {
+	if c.u.node.Twin == nil || c.u.twin == nil { // the twin of an origin that has just stood down is a root
 		return reached
 	}
 	// If they differ by more, one is from an earlier run of the origin.
