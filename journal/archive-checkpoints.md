@@ -59,3 +59,23 @@ The first guesses were clock skew and slow gossip. Both came from the violation'
 | Count no log as history without a checkpoint | Not built. Logs of the first release have none. |
 | The receiver gossips with the sender first | Not built. It fails if the sender cannot be called. |
 | The sender adds its roster when the receiver takes nothing without it | Built. It costs at most two more round trips and one more page, only in that case. Schedule 7110 then fetches the item at 23 s. |
+
+## An entry that only the two origins had
+
+Once, under load, both origins lost their disks, and every later `ls` and `get` exited with 1 because "the origin signed entries that no peer in reach has".
+No log of that run was kept. The cause below was found by reading, and gives the same message in a test.
+
+The rule that a checkpoint names only archived entries held for a run's own logs. For all other logs, one of two origins named whatever its catalogue had,
+and that includes an entry which its partner had signed a moment ago and no keeper had yet. A keeper takes a checkpoint from the origin at once, but waits up to 45 s for other keepers to bring the entries.
+If both disks go within that time, the checkpoint stays and the entry is gone for good.
+
+| Option | Outcome |
+| --- | --- |
+| Let `vouch` strike missing entries from the checkpoints | Not built. It needs the operator, and a wrong word would make mirrors delete files whose keepers are only off. |
+| Keepers take no checkpoint without its entries | Not built. A keeper that is behind could then no longer say so. |
+| Name only what other checkpoints name | Not built alone. A run can archive a file and die before its checkpoint leaves, so a span would pass over that file. |
+| The same, and put the rest on three hosts before the span grows | Built. While both origins run and no run has left such a rest, it makes no call. |
+
+If an archived entry is really lost, with the disks of all its holders and of the origins, lists still exit with 1, which is true. `get` still writes the files that it finds.
+
+**Tests.** TestAnEntryThatDiesWithBothOriginsDisksLeavesTheArchiveFetchable and TestASpanGrowsOnceKeepersHaveWhatAnEndedRunLeftUnsent.

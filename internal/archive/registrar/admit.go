@@ -41,7 +41,7 @@ func (r *Registrar) Vouch() {
 	r.parted.vouchedAt.Store(int64(r.Now()))
 	r.FS.Remove(otherUninformedFile) // if this fails, revoke goes on saying that it is not sure
 	r.recallUnwritten(true)
-	r.checkpointer.vouch()
+	r.checkpointer.vouch(r.othersEntries())
 }
 
 // admit checks that a station may add to a telescope.

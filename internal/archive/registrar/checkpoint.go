@@ -15,9 +15,8 @@ import (
 	"umbra/internal/base/task"
 )
 
-// checkpointer signs this run's checkpoints. Of its own entries they name only those that have
-// been called archived, which three hosts hold. An entry that was signed and
-// reached nobody would otherwise make every list short once the origin is gone.
+// checkpointer signs this run's checkpoints. They name only entries that three hosts hold, whichever run signed them.
+// An entry that reached no keeper would otherwise make every list short for good, once the origins' disks are gone.
 //
 // A single origin knows all that is archived. One of two does not, so its span ends when it last had all of the other's entries.
 type checkpointer struct {
@@ -75,9 +74,9 @@ func (c *checkpointer) amend(change func(*catalogue.Checkpoint)) {
 }
 
 // vouch takes the operator's word that the catalogue lacks nothing. Keepers that have left by now need not be read any more.
-func (c *checkpointer) vouch() {
+func (c *checkpointer) vouch(needed catalogue.Heads) {
 	if c.isPaired() {
-		c.cover(c.node.Now(), true)
+		c.cover(c.node.Now(), needed, true)
 	}
 	c.amend(func(point *catalogue.Checkpoint) { point.LostDisk = false })
 }
@@ -111,17 +110,41 @@ func (c *checkpointer) isPaired() bool {
 	return c.latest.Paired || slices.ContainsFunc(c.node.Checkpoints.All(), func(point catalogue.Checkpoint) bool { return point.Paired })
 }
 
-// cover notes that the catalogue has all that was archived until a node time, by the word of the other origin or of keepers.
-func (c *checkpointer) cover(until time.Duration, byOrigin bool) {
-	heads := c.node.Catalogue.Heads()
+// name has the next checkpoint name entries that three hosts hold.
+func (c *checkpointer) name(heads catalogue.Heads) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for log, count := range heads {
-		if archived.RunOf(log) != c.latest.Run {
-			c.latest.Heads[log] = max(c.latest.Heads[log], count)
+	c.latest.Heads = c.latest.Heads.Furthest(heads)
+}
+
+// named returns the entries that any checkpoint names, or this run's next one will.
+func (c *checkpointer) named() catalogue.Heads {
+	all := catalogue.Heads{}
+	for _, point := range c.node.Checkpoints.All() {
+		for log, count := range point.Heads {
+			all[log] = max(all[log], count)
 		}
 	}
-	if c.covered = max(c.covered, until); byOrigin {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return all.Furthest(c.latest.Heads)
+}
+
+// cover notes that the catalogue has all that was archived until a node time, by the word of the other origin or of keepers.
+// needed are the entries that may have been archived though no checkpoint says so. The span grows only once those are named.
+func (c *checkpointer) cover(until time.Duration, needed catalogue.Heads, byOrigin bool) {
+	has, named := c.node.Catalogue.Heads(), c.named()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for log, count := range has {
+		if named[log] > 0 {
+			c.latest.Heads[log] = max(c.latest.Heads[log], min(count, named[log]))
+		}
+	}
+	if !needed.Ahead(named) {
+		c.covered = max(c.covered, until)
+	}
+	if byOrigin {
 		c.met = max(c.met, until)
 	}
 }

@@ -3,9 +3,12 @@ package registrar
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -21,10 +24,48 @@ func (r *Registrar) coverByKeepers(ctx context.Context) {
 		if inTouch && !report.Recovering || r.Mux.Standby.Load() || r.recovering.Load() || !r.caughtUpInTerm() || !r.checkpointer.isPaired() {
 			continue
 		}
-		if asked := r.Now(); r.readAllButTwo(ctx, r.keepersSince(r.checkpointer.sinceCovered())) {
-			r.checkpointer.cover(asked, false)
+		asked := r.Now()
+		if r.readAllButTwo(ctx, r.keepersSince(r.checkpointer.sinceCovered())) {
+			needed := r.othersEntries()
+			r.secure(ctx, needed)
+			r.checkpointer.cover(asked, needed, false)
 		}
 		task.Sleep(ctx, r.Tick-r.Tick/confersPerTick)
+	}
+}
+
+// othersEntries returns what the catalogue has from runs other than this one and those given.
+func (r *Registrar) othersEntries(except ...catalogue.RunID) catalogue.Heads {
+	own, others := r.checkpointer.runID(), catalogue.Heads{}
+	for log, count := range r.Catalogue.Heads() {
+		if run := archived.RunOf(log); run != own && !slices.Contains(except, run) {
+			others[log] = count
+		}
+	}
+	return others
+}
+
+// secure gives three hosts those of the entries that no checkpoint names, so that this run's can.
+func (r *Registrar) secure(ctx context.Context, entries catalogue.Heads) {
+	named := r.checkpointer.named()
+	for _, log := range slices.Sorted(maps.Keys(entries)) {
+		if entries[log] <= named[log] {
+			continue
+		}
+		last, _ := r.Catalogue.At(catalogue.Position{Run: log, Index: entries[log] - 1})
+		present, _ := r.View(nil)
+		if last != nil && areQuorum(present) && areQuorum(r.tell(ctx, present, last)) {
+			r.checkpointer.name(catalogue.Heads{log: entries[log]})
+		}
+	}
+}
+
+// secureEndedRuns secures what earlier runs signed after their last checkpoints, while the two origins are in touch.
+func (r *Registrar) secureEndedRuns(ctx context.Context) {
+	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		if _, report, inTouch := r.other(); inTouch && !r.Mux.Standby.Load() {
+			r.secure(ctx, r.othersEntries(report.Run))
+		}
 	}
 }
 

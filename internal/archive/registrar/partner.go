@@ -192,7 +192,7 @@ func (r *Registrar) readPartner(ctx context.Context) {
 			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
 				r.takePartnersWord(report)
 			}
-			r.checkpointer.cover(asked, true)
+			r.checkpointer.cover(asked, r.othersEntries(report.Run), true) // the reading has brought that run's checkpoint
 			if report.Sole && (!report.Unchecked || report.Unwitnessed) { // else its keepers must answer first
 				r.concludeRecovery()
 			}
