@@ -109,7 +109,7 @@ func TestASnapshotAsksItsKeepersBeforeItTakesAToken(t *testing.T) {
 	later := replaceSecretsInACopy(t, first)
 	waitForSealedSecrets(t, keepers[0])
 	later.kill()
-	rolledBack := first.startAgain()
+	rolledBack := first.rebooted().startAgain()
 	ready := time.Now()
 	// The origin waits for 2 s at most, which the keepers can miss on a busy machine.
 	if takesToken(t, fromAfar(t, rolledBack.HTTP), first.Token) && time.Since(ready) < time.Second {
@@ -118,15 +118,26 @@ func TestASnapshotAsksItsKeepersBeforeItTakesAToken(t *testing.T) {
 	eventually(t, "the new token to work", func() bool { return takesToken(t, fromAfar(t, rolledBack.HTTP), newToken) })
 }
 
+func TestARollbackOnAComputerThatStaysOnBringsBackNoSecret(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--http", ":0")
+	replaceSecretsInACopy(t, first).stop()
+	rolledBack := first.startAgain()
+	if takesToken(t, fromAfar(t, rolledBack.HTTP), first.Token) || !strings.HasSuffix(rolledBack.RTMPURL, newStreamKey) {
+		t.Error("a secret that was replaced works again")
+	}
+	expectNewSecrets(t, rolledBack, first.data, first.Token)
+}
+
 func TestASnapshotWhosePeersAreOffBringsBackNoSecretThatWasReplaced(t *testing.T) {
 	t.Parallel()
 	first := startOrigin(t, "--http", ":0")
 	replaceSecretsInACopy(t, first).stop()
 	var seen error
-	if takesToken(t, fromAfar(t, first.startAgain().HTTP), first.Token) {
+	if takesToken(t, fromAfar(t, first.rebooted().startAgain().HTTP), first.Token) {
 		seen = errors.New("the token that was replaced works again")
 	}
-	knownbug.Open(t, "An origin that was rolled back to a disk snapshot, or was off while the other origin replaced the secrets, takes the old token and stream key if no peer answers within 2 s of its start.", seen)
+	knownbug.Open(t, "An origin whose computer restarts from a snapshot, or whose secrets were replaced on another computer, takes the old token and stream key if no peer answers within 2 s of its start.", seen)
 }
 
 func TestARestartWithEveryKeeperOffNeedsNoOperator(t *testing.T) {

@@ -23,6 +23,12 @@ func replaceSecrets(t *testing.T, origin *node) *node {
 	return origin.startAgain()
 }
 
+// rebooted has a node's next start find no note of its earlier runs, as after a restart of the computer.
+func (n *node) rebooted() *node {
+	n.cmd.Env = append(slices.Clip(n.cmd.Env), "TMPDIR="+n.t.TempDir())
+	return n
+}
+
 // expectNewSecrets waits until an origin that started with the old ones has gone over to them, and has them in its folder.
 func expectNewSecrets(t *testing.T, origin *node, folder, oldToken string) {
 	answer := func(token string) int {
@@ -96,7 +102,7 @@ func restoreBesideKeepers(t *testing.T, count, off int) {
 		keeper.kill()
 	}
 	origin.kill()
-	expectNewSecrets(t, origin.startAgain("--data", restored), restored, oldToken)
+	expectNewSecrets(t, origin.rebooted().startAgain("--data", restored), restored, oldToken)
 }
 
 // To the restored origin, a stale secrets.json beside the key's first copy looks like a fresh edit.
@@ -113,7 +119,7 @@ func TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt(t *testing.T) {
 	first.control("programme", `{"title":"Met"}`, http.StatusNoContent)
 	first.stop()
 	must(t, os.WriteFile(filepath.Join(restored, "secrets.json"), stale, 0o600))
-	expectNewSecrets(t, first.startAgain("--data", restored), restored, "theleakedtoken")
+	expectNewSecrets(t, first.rebooted().startAgain("--data", restored), restored, "theleakedtoken")
 	expectNewSecrets(t, backup, backup.folder(), "theleakedtoken")
 }
 

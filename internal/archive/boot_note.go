@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"umbra/internal/archive/registrar"
 	"umbra/internal/base/machine"
 )
 
@@ -21,13 +22,18 @@ type bootNote struct {
 	secret []byte // so that no other user can put the file back
 }
 
-func bootNoteOf(cfg Config) bootNote {
+func bootNoteOf(cfg Config) bootNote { return noteFor("umbra boot note", cfg) }
+
+// SecretsNote returns a second note, in which an origin keeps its latest secrets.
+func SecretsNote(cfg Config) registrar.BootNote { return noteFor("umbra secrets note", cfg) }
+
+func noteFor(purpose string, cfg Config) bootNote {
 	boot, err := machine.Boot()
 	if err != nil || othersCanMove(cfg.TempDir) {
 		return bootNote{}
 	}
 	mac := hmac.New(sha256.New, cfg.Key.Seed())
-	fmt.Fprintln(mac, "umbra boot note", boot, cfg.Machine, cfg.Standby) // a rehearsal may have both origins on one computer
+	fmt.Fprintln(mac, purpose, boot, cfg.givenMachine(), cfg.Standby) // a rehearsal may have both origins on one computer
 	sum := mac.Sum(nil)
 	return bootNote{filepath.Join(cfg.TempDir, fmt.Sprintf("umbra-origin-%x", sum[:12])), sum[12:]}
 }

@@ -44,10 +44,14 @@ func secretsOf(key datadir.Key) (secrets, error) {
 }
 
 func (o *origin) loadSecrets() error {
-	known, err := secretsOf(o.Key)
+	onDisk, err := secretsOf(o.Key)
 	if err != nil {
 		return err
 	}
+	key := o.Key
+	key.Secrets = onDisk
+	key = withNoted(key, o.notedKey())
+	known := key.Secrets
 	s, path := new(secrets), filepath.Join(o.Dir.Path, secretsFile)
 	err = o.Dir.Load(secretsFile, s)
 	// The file has no checksum, since people edit it. They do not replace a secret with one that is a bit away.
@@ -65,7 +69,6 @@ func (o *origin) loadSecrets() error {
 	if found == (secrets{}) {
 		*s = known
 	}
-	key := o.Key
 	for _, secret := range []struct {
 		now    *string
 		known  string
@@ -75,11 +78,11 @@ func (o *origin) loadSecrets() error {
 		case len(now) < leastSecret || len(now) > longestSecret || url.QueryEscape(now) != now:
 			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits", path, leastSecret, longestSecret)
 		case now == secret.known:
-		case slices.Contains(o.Key.Replaced, digest(now)): // the file is older than the key
+		case slices.Contains(key.Replaced, digest(now)): // the file is older than the key, or than the note
 			*secret.now = secret.known
 			o.Health.RaiseFor(health.Warning{
 				Code: "secret-was-replaced", Severity: health.Notice,
-				Text:   "secrets.json had a token or stream key that was replaced earlier. The newer one, from origin.key, is in use.",
+				Text:   "secrets.json had a token or stream key that was replaced earlier. The newer one is in use.",
 				Advice: "A secret that was replaced never works again. To change one, choose a new one.",
 			}, backupNotice)
 		default:
@@ -93,10 +96,11 @@ func (o *origin) loadSecrets() error {
 		// The file is only there to be read and edited: the next start gets the same from the key.
 		o.saveFirst(func() error { return o.writeSecretsFile(*s) }, "the token and the stream key were not written")
 	}
-	if *s != known {
+	key.Secrets = o.Key.Secrets // the file leaves out those that follow from the seed
+	if *s != onDisk {
 		key.Secrets = *s
 	}
-	o.updateKeyFile(key, *s != known)
+	o.updateKeyFile(key, *s != onDisk)
 	o.Go(o.saveSecrets)
 	key.Secrets = *s
 	return o.secrets.open(key)

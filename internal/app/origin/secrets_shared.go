@@ -159,6 +159,7 @@ func (o *origin) saveFirst(write func() error, warning string) {
 
 // saveSecrets writes those of this start, and then those that were replaced elsewhere. It tries the latter again until the disk takes them.
 func (o *origin) saveSecrets(ctx context.Context) error {
+	o.noteSecrets()
 	for _, write := range o.secrets.first {
 		write()
 	}
@@ -169,6 +170,7 @@ func (o *origin) saveSecrets(ctx context.Context) error {
 	for {
 		select {
 		case <-o.secrets.unsaved:
+			o.noteSecrets()
 			for save() != nil && wait.For(ctx, retryWrite) {
 			}
 		case <-ctx.Done():
