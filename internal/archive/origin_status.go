@@ -125,11 +125,14 @@ func (o *Origin) warn(status Status) {
 		if r != nil && r.RestartedWithoutKeepers() {
 			return "This origin was restarted before it had keepers, so only you can tell. Unless you have rolled its disk back to a snapshot, vouch for it once on the console or with umbra archive vouch."
 		}
+		if r != nil && r.AfterLongBreak() {
+			return "This origin was off for over a day, so no keeper can tell. If " + condition + ", vouch for it on the console or with umbra archive vouch."
+		}
 		return "Start the earlier keepers. Or, if " + condition + ", vouch for it on the console or with umbra archive vouch."
 	}
 	warnings.RaiseIf(s.StationsHeld, health.Warning{
 		Code: "archive-stations-held", Severity: health.Degraded,
-		Text:   "Earlier station files are refused. This origin may have missed a revocation, on an old copy of its disk or while the other origin is out of reach, and too few of its earlier keepers have answered.",
+		Text:   "Earlier station files are refused. This origin may have missed a revocation, on an old copy of its disk or while the other origin is out of reach, and nobody who must know of one has answered.",
 		Advice: adviseVouching("no station was revoked without this origin"),
 	})
 	unconfirmed := health.Warning{
@@ -137,7 +140,9 @@ func (o *Origin) warn(status Status) {
 		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
 		Advice: adviseVouching("nothing was archived or decided without this folder"),
 	}
-	if r != nil && r.Unwatched() {
+	if r != nil && r.AfterLongBreak() {
+		unconfirmed.Text = "If this origin's disk is an old copy, it and the keepers that answer may all have missed some files. So mirrors can copy, but not sync."
+	} else if r != nil && r.Unwatched() {
 		unconfirmed.Text = "No keeper that answers has been on ever since this origin last ran. If its disk is an old copy, or the other origin went on without it, they may all have missed some files, so mirrors can copy, but not sync."
 		unconfirmed.Advice = "Start the keepers that were on last. Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."
 	}

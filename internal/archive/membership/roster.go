@@ -25,10 +25,11 @@ const (
 	maxHints   = 4096 // for one keeper
 
 	// A keeper is forgotten once it has been silent for as long as it had been a keeper, but at least
-	// MinMemory and at most maxMemory. One that held nothing is forgotten after emptyMemory.
-	MinMemory   = 24 * time.Hour
-	maxMemory   = 30 * 24 * time.Hour
-	emptyMemory = 15 * time.Minute
+	// MinMemory and at most maxMemory. One that has retired is forgotten after retiredMemory.
+	// Any other counts even if it holds nothing, since an origin on an old disk may ask it about revocations.
+	MinMemory     = 24 * time.Hour
+	maxMemory     = 30 * 24 * time.Hour
+	retiredMemory = 15 * time.Minute
 	// distrustFor is how long a keeper that failed an audit does not count.
 	distrustFor = 24 * time.Hour
 )
@@ -92,7 +93,7 @@ func (r *Roster) update(key identity.Key, change func(*member)) {
 }
 
 func forgotten(rec *Record, silence time.Duration) bool {
-	return silence > min(max(rec.Tenure, MinMemory), maxMemory) || rec.Count() == 0 && silence > emptyMemory
+	return silence > min(max(rec.Tenure, MinMemory), maxMemory) || rec.Count() == 0 && rec.Quota == 0 && silence > retiredMemory
 }
 
 // Add takes in a record whose keeper was heard from so long ago.

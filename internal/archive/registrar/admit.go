@@ -39,7 +39,9 @@ func (r *Registrar) Vouch() {
 	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
-	r.FS.Remove(otherUninformedFile) // if this fails, revoke goes on saying that it is not sure
+	if r.checkpointer.isPaired() {
+		r.notePartnerInformed(givenUp)
+	}
 	r.recallUnwritten(true)
 	r.checkpointer.vouch(r.othersEntries())
 }

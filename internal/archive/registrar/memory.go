@@ -55,7 +55,7 @@ func (r *Registrar) recall(note BootNote, folder string) {
 	hasRun := r.lastCheckpoint() != 0 || len(r.Catalogue.Heads()) > 0 // the first release signed no checkpoints
 	// A note of another folder is from a trial of the upgrade on a copy. One of this folder shows a rollback to before the upgrade.
 	upgraded := first && hasRun && (err != nil || found.Folder != folder)
-	r.noLongBreak.Store(upgraded)
+	r.upgraded.Store(upgraded)
 	if r.Fresh || upgraded || err != nil {
 		found = remembered{Heads: r.Catalogue.Heads(), Whole: r.Fresh || first}
 	}
@@ -79,11 +79,9 @@ func (r *Registrar) resetMemory(to remembered, vouched int64) {
 // The key has then been used with another folder, for which neither the note nor an upgrade can answer.
 // The operator's word still answers for an earlier run, unless that run archived something which the origin lacked then.
 func (r *Registrar) noticeOtherRuns() {
-	if !r.forgetWholeAfterOtherRun() {
-		return
+	if r.forgetWholeAfterOtherRun() {
+		r.checkpointer.sign()
 	}
-	r.FS.Remove(stationsCheckedFile) // if this fails, the next start may count too short a break
-	r.checkpointer.sign()
 }
 
 func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
@@ -101,7 +99,7 @@ func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
 	if found {
 		m.earlier.Whole, m.now.Whole = false, false
 		r.storeMemory(m.now)
-		r.noLongBreak.Store(false)
+		r.upgraded.Store(false)
 		r.unwatched.Store(true)
 	}
 	return found

@@ -133,7 +133,6 @@ func (r *Registrar) endDiskCheck() {
 	c.pending, c.read = false, nil
 	c.mu.Unlock()
 	if was && r.DiskHasAll() {
-		r.markStationsChecked()
 		r.FS.Remove(uncheckedFile)
 	}
 }

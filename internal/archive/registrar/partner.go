@@ -193,7 +193,7 @@ func (r *Registrar) readPartner(ctx context.Context) {
 				r.takePartnersWord(report)
 			}
 			r.checkpointer.cover(asked, r.othersEntries(report.Run), true) // the reading has brought that run's checkpoint
-			if report.Sole && (!report.Unchecked || report.Unwitnessed) { // else its keepers must answer first
+			if report.Sole && (!report.Unchecked || report.Unwitnessed) {  // else its keepers must answer first
 				r.concludeRecovery()
 			}
 		}

@@ -67,7 +67,7 @@ type Registrar struct {
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
 	unwatched    atomic.Bool // see unwatched.go
-	noLongBreak  atomic.Bool // see mayLackRevocation
+	upgraded     atomic.Bool // the folder comes straight from an earlier release
 	memory       memory
 	unwritten    unwritten
 	duty         duty
@@ -121,11 +121,10 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.recall(feed.BootNote, feed.Folder)
-	r.unwatched.Store(!r.Fresh && !r.missedNothing())
+	r.unwatched.Store(!r.Fresh && (!r.missedNothing() || r.hadLongBreak()))
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
-	r.recallStationsChecked()
 	r.checkpointer.begin(r.unknownAfter, r.unannounced.unfinished)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)

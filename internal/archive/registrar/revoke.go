@@ -26,6 +26,8 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 		return errActingUntold
 	case err == nil && r.partnerCouldHide(ctx, s):
 		err = errOtherUninformed
+	case err == nil && r.formerCouldHide(ctx, s):
+		err = errFormerUninformed
 	case err == nil:
 		err = r.makeSure(ctx, s)
 	}

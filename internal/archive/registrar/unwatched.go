@@ -8,13 +8,13 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
 // A run that the disk has forgotten may have archived files on new keepers, while all the earlier ones were off. No number of those
 // can rule that out. So after any start the origin confirms no list, until one of three things answers for the time since its last
-// checkpoint: its BootNote, a peer that has been up ever since, or the operator. It archives and serves meanwhile.
+// checkpoint: its BootNote, a peer that has been up ever since, or the operator. After a long break only the operator can.
+// It archives and serves meanwhile.
 
 // Unwatched reports whether the origin has heard its earlier keepers, and nothing answers for the time before its start.
 func (r *Registrar) Unwatched() bool {
@@ -22,35 +22,33 @@ func (r *Registrar) Unwatched() bool {
 }
 
 // mayLackRevocation reports whether the earlier keepers' word is not enough for the stations either.
-// A revocation reaches them, unless they have been away for so long that the origin has forgotten them.
-// A peer that stayed on rules out so long a break, and so do stationsCheckedFile and an upgrade.
 func (r *Registrar) mayLackRevocation() bool {
-	return r.lacksRemembered() || r.unwatched.Load() && !r.noLongBreak.Load() && -r.lastWatched() > membership.MinMemory
+	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak()
 }
 
-// stationsCheckedFile is an empty file. It says that the disk lacked no revocation at its last checkpoint, though its list was in doubt.
-// So the break counts from there, and several short ones do not add up to a long one.
-const stationsCheckedFile = "stations-checked"
+// AfterLongBreak reports whether only the operator can end the origin's doubt, or the other origin if that has none.
+func (r *Registrar) AfterLongBreak() bool { return r.Unwatched() && r.hadLongBreak() }
 
-// markStationsChecked is for the end of the disk's check.
-func (r *Registrar) markStationsChecked() {
-	if r.unwatched.Load() && !r.lostDisk && !r.mayLackRevocation() {
-		disk.WriteFile(r.FS, stationsCheckedFile, nil) // if this fails, the break counts from earlier
+// hadLongBreak reports whether no known run accounts for some stretch of over MinMemory since an origin was last sure.
+// A run in that stretch may have forgotten the keepers that this disk knows, and called a revocation sure without them.
+// Neither they nor a note can answer for that. An upgrade is taken at its word, since an earlier release's station files must go on working.
+func (r *Registrar) hadLongBreak() bool {
+	if r.upgraded.Load() {
+		return false
 	}
-}
-
-// recallStationsChecked must come after beginDiskCheck, and before the run's first checkpoint.
-func (r *Registrar) recallStationsChecked() {
-	_, err := r.FS.Size(stationsCheckedFile)
-	if err != nil {
-		return
+	points := r.Checkpoints.All() // in the order in which they began
+	var reached int64
+	for _, c := range points {
+		if !c.Unwatched {
+			reached = max(reached, c.From, c.To)
+		}
 	}
-	off := r.Env.Wall().Sub(time.Unix(0, r.diskCheck.Checkpoint))
-	if off <= membership.MinMemory && !r.lacksRemembered() {
-		r.noLongBreak.Store(true)
-	} else {
-		r.FS.Remove(stationsCheckedFile)
+	for _, c := range points {
+		if c.From-reached <= int64(membership.MinMemory) {
+			reached = max(reached, c.From, c.To)
+		}
 	}
+	return -r.nodeTime(reached) > membership.MinMemory
 }
 
 // settleDoubts ends each doubt when it can, and then has the BootNote say so.
@@ -70,7 +68,7 @@ func (r *Registrar) settleDoubts(ctx context.Context) {
 func (r *Registrar) seekWatcher(ctx context.Context) {
 	for tries := 0; r.unwatched.Load() && ctx.Err() == nil; {
 		switch {
-		case r.recovering.Load() || r.lacksRemembered():
+		case r.recovering.Load() || r.mayLackRevocation():
 			task.Sleep(ctx, r.Tick/30)
 		case r.originsHaveAll() || r.readWatcher(ctx):
 			r.unwatched.Store(false)
@@ -110,9 +108,6 @@ func (r *Registrar) readWatcher(ctx context.Context) bool {
 		stayed := r.stayedSince(ctx, present, since)
 		watched = len(stayed) > 0 && r.Gossip.Exchange(ctx, rpc.To(stayed[0])) == nil
 	}
-	if watched {
-		r.noLongBreak.Store(true)
-	}
 	return watched && r.readAllButTwo(ctx, r.keepersSince(r.Now()-last))
 }
 
@@ -124,5 +119,10 @@ func (r *Registrar) lastWatched() time.Duration {
 			to = max(to, c.To)
 		}
 	}
-	return r.Now() - max(0, r.Env.Wall().Sub(time.Unix(0, to)))
+	return r.nodeTime(to)
+}
+
+// nodeTime converts a time of the past from Unix nanoseconds.
+func (r *Registrar) nodeTime(wall int64) time.Duration {
+	return r.Now() - max(0, r.Env.Wall().Sub(time.Unix(0, wall)))
 }
