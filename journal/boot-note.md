@@ -43,8 +43,31 @@ The test of that release's data passed once after each boot and failed ever afte
 The snapshot still believes that backup, so the expected failure stays. Two other ways were rejected by argument. Holding the grants at the snapshot would make a backup that was set up early refuse the stations at a takeover.
 Dating the backup's silence by its checkpoints fails because an origin that stands by hardly signs any.
 
-**What is left is not proved impossible.** A snapshot of a whole computer looks like a power cut, and a move back looks like a restart. But a program that refused after each of those would be right, so they stay bugs.
-One part needs no such price, and is not built: a second note could hold the digests of replaced secrets, which would catch their rollback on a computer that stayed on.
+The first form of that was a mark for "uninformed". A review showed that it failed open, after an upgrade or a write that failed. The file now says when the other origin was informed, and that counts for a day.
 
-**Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed and,
+## A day is the longest that anybody can answer for
+
+The two halves of the rule had drifted apart. `revoke` counts the keepers of the last day. But a start believed a whole note, or a keeper that had stayed on, for any length of time,
+and a mark, `stations-checked`, carried that belief from one start to the next. So keepers that were cut off together for a day, and forgotten, let a revoked station in after a rollback.
+
+**The invariant.** An origin starts unattended only if some run accounts for every day since it was last sure. Within that day, `revoke` exits with 0 only if each disk that could start so would ask a keeper that has the revocation.
+
+The first half is one function of the checkpoints, `hadLongBreak`. It replaces the mark and two of the three excuses. The second half had three more holes, all found by listing what a start believes:
+
+| A start believes | Why `revoke` missed it | Now |
+| --- | --- | --- |
+| Keepers that hold nothing | They were forgotten after 15 minutes. | They are remembered for a day, unless they take nothing either. |
+| With a whole note, one keeper, or none if it knew under three | After a move, that note is on another computer. | For a day after a move it needs every keeper to have heard of it, and three to be older than it. |
+| The other origin and its keepers, beyond a split | After a day those keepers were forgotten. | It is not sure once the other origin has been silent for a day. |
+
+Never forgetting a keeper was rejected by argument: after three had left, `revoke` could never exit with 0 again, and an origin that is restored from its key would not know them anyway.
+
+**The price** is one `vouch` after any break of over a day, even if all keepers stayed on. Chunks are archived meanwhile, new station files work, and everything can be fetched.
+
+**Secrets have a note too.** It holds the latest ones, sealed. Digests alone would have told the origin what to refuse, but not what to take, so the right encoder would have been shut out.
+
+[What is left](what-an-origin-cannot-know.md#a-rollback-that-looks-like-a-restart) looks like a plain restart in every bit.
+
+**Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed,
+TestAfterTwoDaysOffNeitherTheNoteNorTheKeepersAnswerForTheOrigin, TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove, TestARollbackOnAComputerThatStaysOnBringsBackNoSecret and,
 expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.

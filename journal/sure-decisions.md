@@ -63,7 +63,7 @@ One request is enough to end the broadcast.
 **Why no program can close the rest.** Take two histories. In one the power fails, and the origin starts again unattended while no peer answers. In the other a snapshot was taken at that instant,
 the stream key was replaced later, and the snapshot is started while no peer answers. The disk is the same bit for bit, the computer has just booted in both, and an encoder sends the same bytes.
 A program must therefore act alike in both. If it refuses, the first history breaks the promise that viewers play again within 5 s of a restarted origin's stream. If it accepts, the second takes a replaced key.
-So refusing is possible here, but only by giving up a promise after one common fault, to guard against three rare things together: a leak, a rollback and silent peers. It stays a known issue.
+So refusing is possible here, but only by giving up a promise after one common fault, to guard against three rare things together: a leak, a rollback and silent peers. It stays [a limit](what-an-origin-cannot-know.md#a-rollback-that-looks-like-a-restart).
 
 ## Wrong guesses
 

@@ -22,6 +22,36 @@ and TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint failed, so the r
 The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bugs/old-key-brings-back-secrets.md). For the time before that, it
 [holds the secrets back](sure-decisions.md#secrets). Only a snapshot of the whole disk, with every peer silent, has no complete fix.
 
+## A rollback that looks like a restart
+
+**Claim.** No program both comes back from a plain restart without its operator, and is right in the three cases of the table.
+
+**Proof.** What an origin does follows from its disk, its computer's memory and clock, and the messages that it gets. Take two histories that agree until a time T, when the origin stops.
+Let W be the peers that will answer it at its next start, at a time S.
+
+- In the first, nothing happens between T and S.
+- In the second, the key is used between T and S on another disk, or on this one, which is then rolled back. That run archives a file, revokes a station and replaces the stream key.
+  No message passes between W and that run or its keepers, and those are off at S.
+
+Every peer in W gets the same messages in both, so it is in the same state at S, and gives the same answers. The disk and the clock are the same. So is the memory, as the table shows.
+The origin therefore does the same in both. If it ever confirms its list, admits the station or takes the key in the first, it does so in the second, where that is wrong.
+
+| The second history | The first, which it equals | The computer's memory |
+| --- | --- | --- |
+| A snapshot, and peers that were on but cut off | A power cut, with those peers on | Just booted in both |
+| A move and a move back, or a snapshot from before the upgrade, and keepers that were off | All programs are stopped and started, or upgraded | Untouched, or just booted, in both |
+| Replaced secrets, and no peer that answers | A power cut, with all peers off | Just booted in both |
+
+**Why refusing is no way out.** A refusal in the second history is a refusal in the first, and no later message ends it, since the keepers that know may never return. So only a person could end it.
+After each plain restart the origin would then shut out its encoder, its stations and its mirrors until somebody came. The promises say that they hold while processes crash and restart,
+and that viewers play again within 5 s. Refusing only the console's controls would gain nothing, since the same token can send the picture, and it would keep the operator from ending the show.
+Nor would even that price close the kind. A snapshot that has the computer's memory equals a pause, and a second origin on the same key beyond a cut equals no fault at all.
+
+**Why the other run cannot prevent it.** It cannot reach W, and must not stop archiving for that, since W may be gone for good and the frames cannot be made again. It can only say so, which `revoke` does by exiting with 1.
+
+**Where refusing is possible, umbra refuses:** on a copy, on a disk that a note or a checkpoint shows to be behind, after a boot that no peer watched, and after [a break of over a day](boot-note.md#a-day-is-the-longest-that-anybody-can-answer-for).
+The day is a choice, and no part of the proof. It is what lets an operator switch off for the night. An upgrade is excused at any age, because the station files of a release must go on working.
+
 ## Decisions on both sides of a split, with wrong clocks
 
 A decision is dated after every one that its origin knew. Two that were made in ignorance of each other have only the clocks to order them.

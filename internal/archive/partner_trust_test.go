@@ -106,7 +106,7 @@ func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.
 	s.awaitPair(backup)
 	s.awaitReadings(backup)
 	s.addThreeKeepers()
-	knownbug.Open(t, "If an origin's computer restarts from a snapshot, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
+	knownbug.Open(t, "If an origin's computer restarts from a snapshot that is under a day old, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
 }
 
 // A snapshot from before the keepers would believe such a backup.

@@ -290,7 +290,7 @@ func TestAnOriginThatMovesBackUnseenByItsKeepersConfirmsNoList(t *testing.T) {
 	}
 	s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir
 	restartAll(append(early, s.origin)...)
-	knownbug.Open(t, "An origin that moves back to a computer which has stayed on, or starts from a snapshot from before the upgrade, believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
+	knownbug.Open(t, "An origin that moves back within a day to a computer which has stayed on, or starts from a snapshot from before the upgrade, believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
 }
 
 func TestAfterAPlainRestartOneKeeperThatStayedOnLetsTheStationsAdd(t *testing.T) {

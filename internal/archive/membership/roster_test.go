@@ -138,12 +138,12 @@ func FuzzDigestAndFile(f *testing.F) {
 }
 
 func TestAKeeperThatHoldsNothingIsRememberedForADayUnlessItHasRetired(t *testing.T) {
-	for quota, memory := range map[int64]time.Duration{0: retiredMemory, 1 << 30: MinMemory} {
+	for free, memory := range map[int64]time.Duration{0: retiredMemory, 1 << 30: MinMemory} {
 		keeper := recordOf(1, 1, 1).Keeper
-		keeper.Quota = quota
+		keeper.Quota, keeper.Free = 1<<30, free
 		record := SignRecord(keyOf(1), broadcast, 1, keeper, nil)
 		if forgotten(record, memory) || !forgotten(record, memory+time.Second) {
-			t.Errorf("with a pledge of %d bytes, it is not remembered for just %v", quota, memory)
+			t.Errorf("with room for %d bytes, it is not remembered for just %v", free, memory)
 		}
 	}
 }
