@@ -56,7 +56,7 @@ The first half is one function of the checkpoints, `hadLongBreak`. It replaces t
 
 | A start believes | Why `revoke` missed it | Now |
 | --- | --- | --- |
-| Keepers that hold nothing | They were forgotten after 15 minutes. | They are remembered for a day, unless they take nothing either. |
+| Keepers that hold nothing | They were forgotten after 15 minutes. | They are remembered for a day, unless they have retired. |
 | With a whole note, one keeper, or none if it knew under three | After a move, that note is on another computer. | For a day after a move it needs every keeper to have heard of it, and three to be older than it. |
 | The other origin and its keepers, beyond a split | After a day those keepers were forgotten. | It is not sure once the other origin has been silent for a day. |
 

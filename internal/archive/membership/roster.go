@@ -26,7 +26,7 @@ const (
 
 	// A keeper is forgotten once it has been silent for as long as it had been a keeper, but at least
 	// MinMemory and at most maxMemory. That holds for an empty one too, since an origin on an old disk may ask it about revocations.
-	// One that holds nothing and takes nothing has retired, and is forgotten after retiredMemory.
+	// An empty one that is not open, as after retiring, is forgotten after retiredMemory.
 	MinMemory     = 24 * time.Hour
 	maxMemory     = 30 * 24 * time.Hour
 	retiredMemory = 15 * time.Minute
@@ -93,7 +93,7 @@ func (r *Roster) update(key identity.Key, change func(*member)) {
 }
 
 func forgotten(rec *Record, silence time.Duration) bool {
-	return silence > min(max(rec.Tenure, MinMemory), maxMemory) || rec.Count() == 0 && rec.Free == 0 && silence > retiredMemory
+	return silence > min(max(rec.Tenure, MinMemory), maxMemory) || rec.Count() == 0 && !rec.Open && silence > retiredMemory
 }
 
 // Add takes in a record whose keeper was heard from so long ago.

@@ -138,12 +138,12 @@ func FuzzDigestAndFile(f *testing.F) {
 }
 
 func TestAKeeperThatHoldsNothingIsRememberedForADayUnlessItHasRetired(t *testing.T) {
-	for free, memory := range map[int64]time.Duration{0: retiredMemory, 1 << 30: MinMemory} {
+	for open, memory := range map[bool]time.Duration{false: retiredMemory, true: MinMemory} {
 		keeper := recordOf(1, 1, 1).Keeper
-		keeper.Quota, keeper.Free = 1<<30, free
+		keeper.Open = open
 		record := SignRecord(keyOf(1), broadcast, 1, keeper, nil)
 		if forgotten(record, memory) || !forgotten(record, memory+time.Second) {
-			t.Errorf("with room for %d bytes, it is not remembered for just %v", free, memory)
+			t.Errorf("open is %v, and it is not remembered for just %v", open, memory)
 		}
 	}
 }
