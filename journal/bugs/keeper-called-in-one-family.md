@@ -25,7 +25,7 @@ A tester of this fix found that a rehearsal on one LAN with IPv6 then archived n
 **Cost.** Two keepers with IPv4 addresses of their own now count as one host if both are open in one IPv6 /64, as some providers' servers are. With one family nothing changes.
 
 **What is left.** Two known issues: a link names a keeper by one address, and `add`, `verify` and `--retire` use no bridge.
-A computer that has a route for a family in which nothing gets through does not turn to the other address.
+A client whose first dial has had no answer for 0.5 s now dials the other address too, since a route may carry nothing. The table's objection holds only for keepers and origins, which do not.
 
 **Tests.** TestAKeeperWithOnlyIPv6RetiresAmongKeepersWithBothFamilies, TestAStationWithOnlyIPv6AddsToKeepersWithBothFamilies and TestOneKeepersIPv6AddressLeadsToAllWithoutTheOrigin
 run real processes, and fail without the fix. TestTheOtherAddressIsDialledOnlyForWantOfARoute covers the limits.

@@ -39,7 +39,7 @@ type Config struct {
 	Linger time.Duration
 	// Upload, if set, gives the rate at which this endpoint may send, or 0 if that is unknown.
 	Upload func() unit.Rate
-	// Introduced says that a dial which gets no answer asks other peers for an introduction. A test of reach must not.
+	// Introduced says that a dial which gets no answer asks other peers for an introduction, and tries OtherAddr too. A test of reach must not.
 	Introduced bool
 	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)

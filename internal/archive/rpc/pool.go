@@ -155,7 +155,7 @@ func (e *Endpoint) hangUp(l *pooledConn) {
 }
 
 func (e *Endpoint) dial(to Contact, l *pooledConn) {
-	conn, err := e.Socket.Dial(e.life, e.self, e.routed(to))
+	conn, err := e.dialRouted(to)
 	drop := func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()

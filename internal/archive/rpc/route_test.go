@@ -8,7 +8,6 @@ import (
 
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
-	"umbra/lab/knownbug"
 )
 
 func TestTheOtherAddressIsDialledOnlyForWantOfARoute(t *testing.T) {
@@ -69,11 +68,13 @@ func TestTheOtherAddressIsDialledIfARouteCarriesNothing(t *testing.T) {
 	_, server := endpoint(t, identity.Key{1}, mux)
 	client, _ := endpoint(t, identity.Key{1}, nil)
 	inIPv6 := Contact{Key: server.Key, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), server.Addr.Port())}
-	client.Socket = deadIPv4{client.Socket, server.Addr}
+	client.Socket, client.Introduced = deadIPv4{client.Socket, server.Addr}, true
 	client.OtherAddr = func(Contact) netip.AddrPort { return inIPv6.Addr }
-	_, seen := Commit.Call(t.Context(), client, server, store.ID{})
-	knownbug.Open(t, "A computer whose IPv4 has a route but carries nothing does not try keepers at their IPv6 addresses.", seen)
-	_, err := Commit.Call(t.Context(), client, inIPv6, store.ID{})
+	_, err := Commit.Call(t.Context(), client, server, store.ID{})
+	if err != nil {
+		t.Errorf("a call to the IPv4 address gave: %v", err)
+	}
+	_, err = Commit.Call(t.Context(), client, inIPv6, store.ID{})
 	if err != nil {
 		t.Errorf("the IPv6 address does not work either: %v", err)
 	}
