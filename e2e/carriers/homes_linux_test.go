@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,6 +100,17 @@ func TestCopiesInTheOriginsBuildingAreNoneOfTheFive(t *testing.T) {
 		}
 	}
 	w.eventually("copies in the building", holding(inside))
-	w.eventually("more copies outside", holding(startKeepers("100.0.4.1", "100.0.5.1")))
+	later := startKeepers("100.0.4.1", "100.0.5.1")
+	w.eventually("more copies outside", holding(later))
 	w.eventually("a count of five, and not seven", func() bool { return copies() == 5 })
+
+	for _, p := range slices.Concat(outside, later) {
+		must(t, p.signal(syscall.SIGKILL))
+	}
+	out := t.TempDir()
+	w.origin.command("archive", "get", w.link.String(), "east/frame", "--out", out)
+	got, err := os.ReadFile(filepath.Join(out, "east", "frame"))
+	if string(got) != "light" {
+		t.Errorf("with every keeper outside off, get in the building gave %q: %v", got, err)
+	}
 }

@@ -16,4 +16,4 @@ The three outside keepers had the file 9 s after the script began.
 
 **Test.** TestCopiesInTheOriginsBuildingAreNoneOfTheFive, on real processes.
 
-**Cost.** Each item has its five copies outside, beside those in the building. `verify` calls an item unavailable while it is only in the building. `get` finds it there only with the archive link of a keeper in the building, since the origin names no such keeper. TestAnOriginNamesAHolderInItsBuilding is expected to fail.
+**Cost.** Each item has its five copies outside, beside those in the building. `verify` calls an item unavailable while it is only in the building. At first the origin named no such keeper, so `get` in the building failed while all outside were off. It now names them to an asker that is inside too.

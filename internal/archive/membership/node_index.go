@@ -9,6 +9,7 @@ import (
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
@@ -50,6 +51,15 @@ func bestHolders(claimants []*placement.Keeper) []*placement.Keeper {
 	open := placement.Only(claimants, func(k *placement.Keeper) bool { return k.Open })
 	slices.SortFunc(open, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
 	return open[:min(len(open), maxListed)]
+}
+
+// holdersInside returns the claimants in the origin's building, if the asker is there too. The origin counts none of them as a host, but they serve.
+func (n *Node) holdersInside(asker rpc.Contact, claimants []*placement.Keeper) []*placement.Keeper {
+	if !n.IsOrigin() || n.Network.Counts(asker.Addr) {
+		return nil
+	}
+	inside := placement.Only(claimants, func(k *placement.Keeper) bool { return n.Network.OnlyInside(k.Addr) })
+	return inside[:min(len(inside), maxListed)]
 }
 
 // sampleFor gives one asker the same keepers each time, while they have room.

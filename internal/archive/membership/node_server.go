@@ -148,7 +148,7 @@ func (n *server) answerLocate(ctx context.Context, from rpc.Contact, request rpc
 		list(k)
 	}
 	for i, claimants := range holders {
-		for _, k := range bestHolders(claimants) {
+		for _, k := range append(bestHolders(claimants), n.holdersInside(from, claimants)...) {
 			reply.Holders[i] = append(reply.Holders[i], list(k))
 		}
 	}
