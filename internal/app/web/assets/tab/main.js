@@ -67,11 +67,15 @@ reword({
 
 /** @type {import("../states.js").Words} */
 const SLOW_START = { ...DELAYED, tone: "notice", detail: "The picture starts by itself." };
+const SLOW_JOIN = { ...SLOW_START, label: "Waiting for a place", title: "Waiting for a place" };
 /** Whether the page has been open for TOLD_WITHIN_MS. */
 let overdue = false;
 
 /** The node counts a joiner's wait from its own start, which on a full line or a busy computer comes seconds late. @type {typeof describe} */
-const describeInTime = (status, ...rest) => (overdue && (!status || status.state === "joining" && !status.warnings.length) ? SLOW_START : describe(status, ...rest));
+const describeInTime = (status, ...rest) => {
+  if (overdue && !status) return SLOW_START;
+  return overdue && status?.state === "joining" && !status.warnings.length ? SLOW_JOIN : describe(status, ...rest);
+};
 
 const picture = new FedPicture(video);
 /** @type {import("../stage.js").View} */
