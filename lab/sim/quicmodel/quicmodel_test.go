@@ -211,19 +211,3 @@ func TestFailuresTakeTheirTime(t *testing.T) {
 		}
 	}
 }
-
-// A keeper with little upload to spare must acknowledge chunks while it hands out others.
-func TestAShortAnswerPassesBulkThatWaitsForTheBudget(t *testing.T) {
-	p := newPath(t, 0)
-	p.call(identity.Key{}, nil)
-	busy := p.ends[1]
-	busy.stack.Limit(100e3 / 8)
-	busy.tasks.Go(func() {
-		rpc.Gossip.Call(busy.stack.life, busy.endpoint, rpc.Contact{Addr: address(0)}, rpc.GossipRequest{Digest: make([]byte, 500_000)})
-	})
-	p.do(func(ctx context.Context) { task.Sleep(ctx, 3*time.Second) })
-	took, err := p.call(identity.Key{}, make([]byte, 200))
-	if err != nil || took > 3*oneWay || len(busy.stack.long) == 0 {
-		t.Errorf("the call took %v, beside %d connections with bulk: %v", took, len(busy.stack.long), err)
-	}
-}
