@@ -126,10 +126,24 @@ The show was ended at one origin, which then died. The other started, learned fr
 A second press of "end" there made the time look settled, and 11 s from between the two ends were exported with exit status 0. Readers kept them because their record named a later end, which was taken as proof that the origin knew the earlier one.
 The time around a slice that shows a missing end now stays undated until that end comes, whatever is decided later. Readers also compare each late second's start with every stretch, which covers an origin that no viewer has told.
 
+## Viewers carry the end
+
+"Until their origin hears of it" hid a case in which a program could do better. If only the line between the origins was down, and no keeper reached both, an end at the backup never arrived, though every viewer could have brought it.
+
+An origin that misses the other now asks its own children to call both, as it does before a hand-back. An origin with an unconfirmed end answers each call with a beacon, and the viewer passes that on. It needs no new message.
+The beacon cannot be shown to be fresh, so only its decisions count. They have versions, as those from keepers have. In the test, the other origin has the end within 1.5 s, where it never had it before.
+
+| Option | Why not |
+| --- | --- |
+| Give the beacon to the peers that the origin is connected to (not built) | A backup that has lost its parent may have none. |
+| Count these callers as peers that reach the origin, as other callers are | When a split healed, the rival seemed to have the whole audience, and the first origin sent its own viewers 6 s again. |
+
 ## What no program can know
 
 An origin that hears nothing from the other cannot tell a split with an end behind it from a dead backup. If it stopped showing, repairing or archiving in the first case, it would have to in the second, and a backup would make the show less safe.
 So its viewers go on watching, and so does one who reaches it before word does. An entry that it has signed cannot be unsigned, and may be confirmed after the origins have met (apparently seed 1734). Only the readers can leave it out.
+For that viewer, take two histories. In one, the backup ends the show while it can send nothing. In the other, it dies at that moment. The viewer and the first origin get the same datagrams in both until word crosses, so they do the same in both.
+In the second, the viewer is owed the seconds that it has missed, within 8 s. So it plays them in the first too. Holding them back would only help if word came within that time, and a split can last longer.
 In the same way, an origin that has the end cannot tell whether the other has reopened the show or has never heard of that end. Both sign the same slices. It stays ended until a beacon or a keeper tells it (seed 3438), and the checker still reports that.
 A reopening at an origin that dies before it has told anybody leaves the show ended (seed 13431). That origin could send nothing and never came back. Its console now warns while the other origin has not confirmed an end or a reopening.
 
@@ -138,6 +152,7 @@ If the two clocks never met and the origin never hears, a reader has only two se
 A viewer said "ended" for 3.5 s too long in seed 8540 with the small picture. Its origin had not heard of the reopening, and then quit. The viewer had exactly the messages that it gets when a show is ended and its origin is switched off, where "ended" must stand for good.
 Any other word, even "unknown", would be wrong at the end of every ordinary show, and would take back the end of its players' playlists. It can only ask the other origin, which it did after 5 s. Nothing proves that it must wait so long, so that delay counts as a bug.
 The seed no longer shows it. In one schedule that was written for the case, all 25 viewers left "ended" within 2 s of the other origin's return.
+In 72 more, with 15 or 18 viewers, the small picture and outages of 2.6 to 15 s, the last viewer needed up to 3.5 s. The backup tells nobody until it has taken over, and viewers further down hear of it as the tree forms again. This is not fixed.
 The "behind" of seed 7361 was no such limit. A joiner had a chunk of a run that died before it told the time, and played it as an hour old. It now waits for the next run.
 
 The checker excuses a decision only if its disk was lost before the other origin or three keepers had it. Seconds from off air are not owed to the archive, since they must not be in it.

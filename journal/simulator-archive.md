@@ -60,6 +60,25 @@ The second was hidden at first: the test passed on its one seed, and failed afte
 drew the dice anew. A test here is the same on every run, but any change to the product makes it
 another run. So try a new one on many seeds.
 
+## The model of the limiter fell behind
+
+Seed 31047 of `random --backup` left seconds unarchived, 30 s after its last fault. The first guess was the takeover, and the second that two restarted keepers had only the small picture. Both were wrong.
+A print of each call showed keepers that took 2 to 5 s to answer a few hundred bytes, so the origin's 6 s for a chunk ran out.
+
+The program has sent short datagrams first since aa8b6a2c, for that very reason, and each connection has only one datagram in line. The model still had one line for all, with several from each connection.
+acb4a994 makes it follow the program.
+
+| | One line | As the program |
+| --- | --- | --- |
+| A short call beside an upload, at 100 kbps and a round trip of 90 ms | 959 ms | Under 135 ms |
+| Seed 31047, items unarchived at the end | 26 of 69 | 1, and no violation |
+| Seed 50226, the only one of 400 others with seconds left | Fails | Passes |
+
+Seeds 50173 and 50289, which leave files unarchived, fail with both.
+
+That commit was taken back, because it changes the course of every run with keepers, and the tree was frozen for the large runs. With it, `starved` meets the open bug of an origin that takes one viewer too many.
+A child there had a round trip of over a second, and so was given 8.6 s to make way, where the rules allow 6 s. A bound of 2 s on what `measureMove` adds cured that run. Apply both together, and measure the archive's figures again.
+
 ## Too few keepers
 
 `eclipse-stations --scale 0.1` keeps the six stations whole, with 50 keepers. At the end 505 of 528 items

@@ -60,6 +60,17 @@ What is needless comes once the cores are full. Everybody is then late, and asks
 Neither was kept. The short pause gains nothing. The long one lowers the loss, but the tree still does not catch up: half the chunks come over 5 s late.
 It would also hold back a viewer that has a better place to find. A real viewer has its cores to itself, and the handshakes cost it 4 millicores.
 
+## A planned move into a later run
+
+On real programs, a freeze of 1.7 s beside a small backup cost one viewer of twelve a second, in three runs of four. The simulator showed that in none of 20 runs with the same settings.
+The record showed a viewer that had most of a chunk from the backup, and went on with the next one from the first origin.
+
+A request for a place had one time in it, with two meanings. An orphan gave the start of its open chunk. A viewer that was only asked to move gave the time of its newest slice, so that the new parent could tell whether it was ahead.
+A parent in a later epoch took both for the start of the chunk, and rounded to the nearest. In the simulator the two readings led to the same slice, probably because the parent still had the earlier epoch.
+
+With two origins, a request now always has the start of the open chunk too, in a field that was unused beside a head. The same case then lost nothing in twelve runs.
+A print showed that the old reading would have chosen another slice in nine of them. The two that were read had their newest slice 0.8 s into the chunk. The commit that made such moves common was not looked for.
+
 ## Other choices
 
 - **One relay under both roles.** A fresh node at each change would have been simpler. But an origin that is outranked for nothing would drop

@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -102,6 +103,27 @@ func TestAnOriginThatIsCutOffKnowsOfAReopeningAtTheOther(t *testing.T) {
 		seen = fmt.Errorf("its viewer says %v", state)
 	}
 	knownbug.Open(t, "An origin that ended the show, and was cut off when it was reopened at the other, says \"ended\" to its viewers until it hears of that.", seen)
+}
+
+func TestViewersHearOfAReopeningAsSoonAsTheyReachItsOrigin(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.isolate(w.backup.machine)
+	w.backup.node.SetEnded(w.now, false)
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	w.parted = nil
+	w.run(500 * time.Millisecond)
+	var seen error
+	if slices.ContainsFunc(viewers, func(v *machine) bool { return v.Status(w.now).State == playout.Ended }) {
+		seen = errors.New("25 round trips after the backup's line is back, a viewer says ended")
+	}
+	w.run(4500 * time.Millisecond)
+	w.expect("5 s after the backup's line is back", playout.Live, viewers)
+	knownbug.Open(t, "If an origin stops before it has heard of a reopening, its viewers go on saying \"ended\" until the other has taken over and they have found it.", seen)
 }
 
 // backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 	"umbra/lab/sim/coop"
 )
 
@@ -210,4 +212,24 @@ func TestFailuresTakeTheirTime(t *testing.T) {
 			t.Errorf("%s: after %v: %v", name, took, err)
 		}
 	}
+}
+
+// A keeper with little upload to spare must acknowledge chunks while it hands out others.
+func TestAShortAnswerPassesBulkThatWaitsForTheBudget(t *testing.T) {
+	p := newPath(t, 0)
+	p.call(identity.Key{}, nil)
+	busy := p.ends[1]
+	busy.stack.Limit(100e3 / 8)
+	busy.tasks.Go(func() {
+		rpc.Gossip.Call(busy.stack.life, busy.endpoint, rpc.Contact{Addr: address(0)}, rpc.GossipRequest{Digest: make([]byte, 500_000)})
+	})
+	p.do(func(ctx context.Context) { task.Sleep(ctx, 3*time.Second) })
+	took, err := p.call(identity.Key{}, make([]byte, 200))
+	if err != nil || len(busy.stack.line) == 0 {
+		t.Fatalf("%d datagrams wait, and the call gave %v", len(busy.stack.line), err)
+	}
+	if took > 3*oneWay {
+		err = fmt.Errorf("the call took %v", took)
+	}
+	knownbug.Open(t, "In the simulator, a busy keeper's answers wait behind its uploads, so seconds can stay unarchived.", err)
 }
