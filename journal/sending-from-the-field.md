@@ -134,6 +134,10 @@ A kill lost three kinds of picture.
 A file of 25 s was sent at once, and the sender was killed after 8 s. All 750 frames were exported. At first they alternated with the next start's, since their dates lay in that one's time.
 So what an earlier start still held is now dated no later than this start.
 
+A file of 110 s showed three faults in the first version, which stops reading once it is a minute ahead. The level hold passed for a head start, so viewers missed the rest.
+The pause passed for the encoder's silence, so an RTMP reply went to an ffmpeg that had exited, and its system dropped the file's end. And a later reply used up the error, so the sender exited with 0.
+With those fixed, viewers and `export` had all 3,300 frames in three runs by RTMP.
+
 **In MPEG-TS the last picture waited for the next.** If its packet states a length, it is now written at once, and the recipe has ffmpeg state it.
 The longest packet so far still waits, because a muxer with a limit continues such a picture in another.
 

@@ -55,8 +55,8 @@ The cells count the frames of 1,200 that were missing or spoilt in `export`, so 
 
 | Line, queue and round trip | Before | Only the upload's pause | Only a longer wait (four round trips, up to 1.8 s) | Both, as chosen |
 | --- | --- | --- | --- | --- |
-| 2 Mbps, 55 ms, 150 ms | 30, 0, 0, 0 | 0, 30, 30 | 14, 0, 0 | 0, 0, 0 |
-| 2 Mbps, 55 ms, 600 ms | 171, 153, 23, 29 | 24, 51, 66 | 12, 30, 0 | 0, 0, 0 |
+| 2 Mbps, 55 ms, 150 ms | 30, 0, 0, 0 | 0, 30, 30 | 14, 0, 0 | 0 in five runs |
+| 2 Mbps, 55 ms, 600 ms | 171, 153, 23, 29 | 24, 51, 66 | 12, 30, 0 | 0 in five runs |
 | 10 Mbps, 20 ms, 40 ms | 0, 0, 0 | Not run | Not run | 0, 0 |
 
 We had expected the longer wait to be enough. A trace showed the upload overflowing the queue for over a second, so that the repairs were dropped too.

@@ -41,6 +41,8 @@ type readAhead struct {
 
 	// behindSince is when the reading first had to wait for room, or zero if it has caught up since. Only fill uses it.
 	behindSince time.Time
+	// keptBack says that a full Recorder has made the reading wait, and the encoder is still ahead. Only fill uses it.
+	keptBack bool
 
 	// Owned by the session's goroutine.
 	askedAt time.Time // when it began to wait for the next piece
@@ -109,7 +111,7 @@ func (r *readAhead) fill(ctx context.Context, from io.Reader) {
 
 // coming dates a read. The reading has caught up once the session waits for it, unless a newer encoder has hurried that on.
 func (r *readAhead) coming() coming {
-	if !r.overflowed.Load() || len(r.pieces) == 0 && r.limit.Load() == 0 {
+	if !r.overflowed.Load() || len(r.pieces) == 0 && r.limit.Load() == 0 && !r.keptBack {
 		r.behindSince = time.Time{}
 	}
 	if r.behindSince.IsZero() {

@@ -29,11 +29,14 @@ func (s *session) mustPause() bool {
 	if !s.leavesHolding() {
 		return false
 	}
-	full := s.turn.held.Load() && s.bytes.limit.Load() == 0 && s.in.recorder.Full()
-	if full {
-		s.bytes.overflowed.Store(true)
+	r, held := s.bytes, s.turn.held.Load()
+	full := held && r.limit.Load() == 0 && s.in.recorder.Full()
+	if full && !r.keptBack {
+		r.overflowed.Store(true)
+		r.behindSince = time.Now()
 	}
-	return full || len(s.bytes.pieces) >= unrecordedPieces
+	r.keptBack = full || r.keptBack && held
+	return full || len(r.pieces) >= unrecordedPieces
 }
 
 // takenAt returns when a picture that is so early counts as taken in. The caller holds in.mu.

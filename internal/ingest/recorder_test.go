@@ -143,3 +143,16 @@ func TestALiveEncoderDoesNotWaitBehindWhatARecorderHolds(t *testing.T) {
 		}
 	})
 }
+
+// How long such a file is held stays level, as for a live encoder with a head start.
+func TestAFileThatKeepsARecorderFullIsPlayedInRealTime(t *testing.T) {
+	const seconds = 100
+	file := withLengths(t, seconds*30)
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRecorderRig(t), time.Now()
+		r.ReadTS(t.Context(), bytes.NewReader(file))
+		if lasts := time.Since(began) + r.ahead(); r.written() != seconds*30 || lasts < seconds*time.Second-2*maxAhead {
+			t.Errorf("%d pictures are played within %v", r.written(), lasts)
+		}
+	})
+}

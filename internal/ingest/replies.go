@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -18,10 +21,13 @@ const (
 // in its socket's buffer, and its system discards that as soon as a byte arrives.
 type heldReplies struct {
 	to io.Writer
+	// pauses, if set, is readAhead.pauses. An encoder that is not being read is not silent.
+	pauses *atomic.Int64
 
 	mu      sync.Mutex
 	holding bool
 	held    []byte
+	reset   error // of a write that found the connection reset before its end
 }
 
 func (r *heldReplies) Write(p []byte) (int, error) {
@@ -38,6 +44,9 @@ func (r *heldReplies) flush() (err error) {
 		_, err = r.to.Write(r.held)
 		r.held = r.held[:0]
 	}
+	if errors.Is(err, syscall.ECONNRESET) {
+		r.reset = err
+	}
 	return err
 }
 
@@ -46,7 +55,37 @@ func (r *heldReplies) hold() (done func() bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.holding = true
-	return time.AfterFunc(replyPatience, r.release).Stop
+	var timer *time.Timer
+	before := r.pauseCount()
+	timer = time.AfterFunc(replyPatience, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if now := r.pauseCount(); now != before {
+			before = now
+			timer.Reset(replyPatience)
+			return
+		}
+		r.holding = false
+		r.flush()
+	})
+	return timer.Stop
+}
+
+func (r *heldReplies) pauseCount() int64 {
+	if r.pauses == nil {
+		return 0
+	}
+	return r.pauses.Load()
+}
+
+// cause returns why a read has failed. The system reports a reset only once, so after a write has met it, reading finds a clean end.
+func (r *heldReplies) cause(err error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reset != nil && isHangUp(err) {
+		return r.reset
+	}
+	return err
 }
 
 // release sends the replies, and lets later ones pass. A failure is left for reading to find.

@@ -103,7 +103,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 
 	session := input.newSession(ctx, src, func() { conn.Close() })
 	session.key = key
-	session.pace.reconnects = true
+	session.pace.reconnects, replies.pauses = true, &session.bytes.pauses
 	session.bytes.start(session.ctx, patientReader{conn})
 	limited.R, limited.N = session.bytes, math.MaxInt64
 	err = session.readRTMP(func() (rtmp.Message, error) {
@@ -113,7 +113,8 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 		} else {
 			replies.release()
 		}
-		return peer.Read()
+		message, err := peer.Read()
+		return message, replies.cause(err)
 	})
 	if r, ok := errors.AsType[*Refusal](err); ok {
 		replies.release()
