@@ -66,7 +66,7 @@ Seed 31047 of `random --backup` left seconds unarchived, 30 s after its last fau
 A print of each call showed keepers that took 2 to 5 s to answer a few hundred bytes, so the origin's 6 s for a chunk ran out.
 
 The program has sent short datagrams first since aa8b6a2c, for that very reason, and each connection has only one datagram in line. The model still had one line for all, with several from each connection.
-acb4a994 makes it follow the program.
+2c681b5e makes it follow the program.
 
 | | One line | As the program |
 | --- | --- | --- |
