@@ -24,6 +24,10 @@ A collision in the set can only hide a proof. For five minutes after a restart n
 Proven keepers get the first three copies. Unproven ones still count, because the last of three keepers has usually written to everybody that there is, so no small broadcast could archive.
 The console, `status` and `verify` say for how much that is so. They do not fail for it.
 
+**This stays a bug, and is not proved impossible.** With everybody else off, nothing can tell such a keeper a fetcher's address, so the only cure is not to count it.
+A newcomer could write to the origin alone until another keeper has called it, which would prove even the third of three. That is not built. It needs a way round the five minutes after a restart,
+and round keepers that share an address with their witnesses. Each mistake in it stops all archiving, as the earlier attempt showed.
+
 ## Address families
 
 Links now name each keeper in both families. That had been rejected because a keeper could then confirm its own list. Comparing the keys of the handshakes would not stop that,
