@@ -62,6 +62,7 @@ The cells count the frames of 1,200 that were missing or spoilt in `export`, so 
 We had expected the longer wait to be enough. A trace showed the upload overflowing the queue for over a second, so that the repairs were dropped too.
 
 The wait makes an SRT feed later by five round trips, and that counts toward its age. On the line of 10 Mbps, `add` got 5.2 and 5.7 Mbps, beside 5.4 to 7.4 before. On the narrow lines it got about the same as before.
+The round trip counts from the caller's first packet, so a lost handshake packet adds 1.25 s to that connection's wait. Counting from its last would be too short on a long path, since it repeats the packet every 250 ms.
 
 | Not built | Why |
 | --- | --- |
