@@ -10,7 +10,7 @@ A user with only IPv6 and no NAT64 fetched none from keepers that were open in b
 **Fix.** When a fetcher has no holder left but silent ones, it asks the peers that it has reached in the other family to pass its requests on.
 A keeper or an origin that has both families then fetches the manifest and the pieces for it. They are verified as ever. Such a *bridge* calls only keepers in its roster, and only those of the caller's other family.
 
-A tester of this fix found two holes. A retired holder that still answered kept any bridge from being tried. And a viewer that had once reached a family never used a bridge for it, even after it had lost that family.
+A separate check of this fix found two holes. A retired holder that still answered kept any bridge from being tried. And a viewer that had once reached a family never used a bridge for it, even after it had lost that family.
 
 **Cost.** The origin passes on at most 128 KiB a second for all callers, which is too slow for a replay as it plays. A keeper that bridges spends its own traffic, within its limits.
 The first shelf waits 5 s for its dials to fail. A fetch whose holders have just gone can take up to 15 s longer to fail, if the fetcher has reached peers in the other family.

@@ -1,6 +1,6 @@
 # A `get` did not wait for its bridge
 
-**Found by** a tester of [the fix for address families](archive-in-one-address-family.md).
+**Found by** a separate check of [the fix for address families](archive-in-one-address-family.md).
 
 **How it showed.** A client with only IPv4 fetched 40 files through the origin, from keepers with only IPv6. The origin was stopped for 8 s, and 5 files failed.
 

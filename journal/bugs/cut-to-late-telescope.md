@@ -1,6 +1,6 @@
 # A cut to a late telescope cost players seconds
 
-**Found by** a tester of the fix for fast cameras, which made a file that is sent at an even double speed count as late.
+**Found by** a separate check of the fix for fast cameras, which made a file that is sent at an even double speed count as late.
 
 **How it showed.** After a cut to a telescope whose pictures were 11 s old, viewers had a gap of one chunk, and `/live.ts` lacked 4 s. The archive had everything.
 

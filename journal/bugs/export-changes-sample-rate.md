@@ -1,6 +1,6 @@
 # A browser stopped in an export where the sound's sample rate changed
 
-**Found by** a tester of the clients. **This is fixed only for a show that begins without sound.**
+**Found by** a trial with real clients. **This is fixed only for a show that begins without sound.**
 
 **How it showed.** After a cut from 48 kHz to 16 or 22.05 kHz, Chromium stopped with a decoding error, and Firefox lost the sound. At 44.1 kHz Chromium played at the wrong pitch. ffmpeg and mpv were right.
 

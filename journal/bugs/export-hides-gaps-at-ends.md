@@ -1,6 +1,6 @@
 # An export said nothing of gaps at the ends of its span
 
-**Found by** a tester, as a lead.
+**Found by** a separate check, as a suspicion.
 
 **How it showed.** With `--from` or `--to` inside a gap, the file was shorter than was asked for, and `export` reported no gap.
 

@@ -15,7 +15,7 @@ if both are open at other addresses in one network. An origin never turns to the
 
 A keeper with no route in the other family no longer waits for a call there before it announces itself. One whose peers were all too busy to test that family asks again after 30 s, not 10 minutes.
 
-A tester of this fix found that a rehearsal on one LAN with IPv6 then archived nothing, since all its keepers are open in one /64. So the other address now joins no keeper that is known by a private one.
+A separate check of this fix found that a rehearsal on one LAN with IPv6 then archived nothing, since all its keepers are open in one /64. So the other address now joins no keeper that is known by a private one.
 
 | Option that was not built | Verdict |
 | --- | --- |

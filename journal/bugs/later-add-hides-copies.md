@@ -1,6 +1,6 @@
 # A later `add` hid a file's first copies
 
-**Found by** a tester of the operator's tools. A small file was added again with a new neighbour, and so went into another shelf on other keepers. With those gone and all three first holders up, it could not be fetched.
+**Found by** a trial of the operator's tools. A small file was added again with a new neighbour, and so went into another shelf on other keepers. With those gone and all three first holders up, it could not be fetched.
 
 **Cause.** Lists keep only the newest entry of one name and content, and fetches knew of no other.
 

@@ -1,6 +1,6 @@
 # After a few cuts, two origins cut one stream into different chunks
 
-**Found by** a tester of the core, with two telescopes that had a keyframe every 2 s.
+**Found by** a separate check of the core, with two telescopes that had a keyframe every 2 s.
 
 **How it showed.** After eight cuts the Backup card blamed another source, and a takeover lost or repeated up to 2 s.
 

@@ -8,7 +8,7 @@ steered the picture nor counted it as stuck.
 
 **Fix.** `Screen`, which all pictures share, tells a video that ran out from one that the user holds. The page plays on at the next segment.
 
-A second tester found the same on the gateway fallback, which never read the playlist again after `EXT-X-ENDLIST`. While that picture stands
+A second check found the same on the gateway fallback, which never read the playlist again after `EXT-X-ENDLIST`. While that picture stands
 still, the page now reads the playlist every 4 s, and starts again if it moves. The old rule, a new start every 8 s, also played the last 6 s
 in a loop while the source was away.
 

@@ -1,6 +1,6 @@
 # One lost packet from the encoder stopped every page in Chromium
 
-**Found by** a tester of the clients, with MPEG-TS that had B-frames and lost single datagrams.
+**Found by** a trial on real clients, with MPEG-TS that had B-frames and lost single datagrams.
 
 **How it showed.** Chromium's decoder refused some of the pictures that referred to a lost one. The live page then said "Paused" for the rest of the show, and the Archive page's replay stopped there. The browser's own replay skipped 15 good seconds.
 
@@ -11,7 +11,7 @@ The Archive page's playlist marks no keyframes, so that page steps on by 1, 2 an
 
 The first version knew of a refusal only by the video's error event, which hls.js sometimes cancels. A reader saw that in 1 of 9 runs, so hls.js's reset counts too.
 
-A tester then showed that the browser's replay stayed dead if no keyframe followed the damage. It now waits at its beginning.
+A separate check then showed that the browser's replay stayed dead if no keyframe followed the damage. It now waits at its beginning.
 
 **Not chosen.** The origin could leave out all pictures until the next keyframe. That would lose minutes with rare keyframes, which other players show with small faults, and would not help shows that are already archived.
 

@@ -1,6 +1,6 @@
 # With rare keyframes, the pages threw away the video that they were playing
 
-**Found by** a tester of the clients, with 5 frames a second and x264's default of a keyframe every 250 frames.
+**Found by** a trial on real clients, with 5 frames a second and x264's default of a keyframe every 250 frames.
 
 **How it showed.** Both live pages froze about 30 s after each keyframe, until the next. Both replays stopped or skipped there. The viewer had lost no chunk.
 

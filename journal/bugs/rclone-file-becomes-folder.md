@@ -1,6 +1,6 @@
 # rclone fails once a mirrored file's name has become a folder's
 
-**Found by** a tester of the clients. **This is open.**
+**Found by** a trial with real clients. **This is open.**
 
 **How it showed.** `run1` was mirrored, and later `run1/frame.bin` was added. Every sync then exited with 1 on "not a directory", and so deleted no withdrawn file either. wget copes.
 

@@ -1,6 +1,6 @@
 # The browser's replay counted a pause of the encoder as video
 
-**Found by** a tester of the clients. After the encoder had been off for 24 s, the bar showed 59 s for 35 s of video. A seek into the surplus passed over the video that followed.
+**Found by** a trial with real clients. After the encoder had been off for 24 s, the bar showed 59 s for 35 s of video. A seek into the surplus passed over the video that followed.
 
 **Cause.** A keeper's list did not say where the stream breaks, so the page took any step of up to 30 s for a long exposure. The player cuts such a pause out.
 

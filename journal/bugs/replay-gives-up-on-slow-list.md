@@ -1,6 +1,6 @@
 # The Archive page never offered the replay if its list was slow to come
 
-**Found by** a tester of the pages, when the keepers needed over 30 s to send the list of a show's seconds.
+**Found by** a trial of the pages, when the keepers needed over 30 s to send the list of a show's seconds.
 
 **Cause.** The page gave up on every request after 30 s. umbra ends a search when its client leaves, so each try began again from nothing. hls.js did the same to the playlist after 20 s.
 

@@ -1,6 +1,6 @@
 # The browser's replay hung at an exposure of over 15 s
 
-**Found by** a tester of the clients. With exposures of 18 s and sound, the replay stopped for good after the first.
+**Found by** a trial with real clients. With exposures of 18 s and sound, the replay stopped for good after the first.
 
 **Cause.** The page fetched nothing more while its pictures ended over 15 s ahead of the playhead. But the playhead could not enter the newest picture, whose sound was in the next chunk.
 

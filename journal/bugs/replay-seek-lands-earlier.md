@@ -1,6 +1,6 @@
 # With open GOPs, a seek in the Archive page's replay landed at an earlier place
 
-**Found by** a tester of the pages.
+**Found by** a trial of the pages.
 
 **How it showed.** With x264's open GOPs and B-pyramid, a seek from 2 s to 20.5 s went on from 3.5 s, and the page said that it had skipped something. It could then fail three times more, and stop.
 

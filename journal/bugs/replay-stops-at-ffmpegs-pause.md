@@ -1,6 +1,6 @@
 # The Archive page's replay stopped at a pause in ffmpeg's pictures
 
-**Found by** a tester of the pages.
+**Found by** a trial of the pages.
 
 **How it showed.** ffmpeg, with B-frames, got no pictures for 5.5 s while the sound went on. The replay held the last picture for 12 s and played the rest 4.7 s late, or stopped at 13.1 s for good.
 

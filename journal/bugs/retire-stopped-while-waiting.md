@@ -1,6 +1,6 @@
 # `--retire` exited with 0 if it was stopped while it waited for its drive
 
-**Found by** a tester of the operator's tools, with `--wait-for-data`.
+**Found by** a trial of the operator's tools, with `--wait-for-data`.
 
 **Cause.** The wait for the folder came before the code that [reports an interrupted retirement](retire-interrupted.md), and took a stop for success.
 

@@ -1,6 +1,6 @@
 # A file that was sent at once by RTMP lost its end
 
-**Found by** a tester of the fix for fast cameras. The bug is older than that fix.
+**Found by** a separate check of the fix for fast cameras. The bug is older than that fix.
 
 **How it showed.** ffmpeg sent a file of 50 s without `-re`, and exited with 0 after 30 s. The viewer and the export had about 1,170 of its 1,500 pictures, and no counter showed a loss.
 

@@ -1,6 +1,6 @@
 # `get` gave up at once on a second outage, and never on a busy holder
 
-**Found by** reading, and then on real processes by a tester: with the keepers off twice for 16 s, 7 of 60 files failed. The project's own records admitted the endless wait.
+**Found by** reading, and then in a separate trial on real processes: with the keepers off twice for 16 s, 7 of 60 files failed. The project's own records admitted the endless wait.
 
 **Cause.** One allowance of 20 s served the whole run, so that a thousand lost files would not each be waited for. A busy answer reset the count of tries.
 

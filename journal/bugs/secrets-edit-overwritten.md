@@ -1,6 +1,6 @@
 # A running origin wrote over an edit of `secrets.json`
 
-**Found by** a tester's reading of the code, and then reproduced with real processes.
+**Found by** a separate reading of the code, and then reproduced with real processes.
 
 **How it showed.** The operator changed the stream key in the backup's file and the token in the first origin's, and restarted them in turn. The backup came back with the leaked stream key.
 

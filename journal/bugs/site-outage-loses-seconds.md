@@ -25,5 +25,5 @@ TestAFewViewersOutsideLoseNothingToAnOutageOfTheSite is the expected failure, an
 
 **Not chosen.** A backup with no source could stay out of the show. But it would then take over only when its source came back, and stations and the console need an origin that acts meanwhile.
 
-**At gateways.** A tester of this fix found that ffmpeg on a gateway still lost 1 to 5 s, and with B-frames showed a garbled second, which was new. The new run took its numbers from the clock, so the playlist began anew
+**At gateways.** A separate check of this fix found that ffmpeg on a gateway still lost 1 to 5 s, and with B-frames showed a garbled second, which was new. The new run took its numbers from the clock, so the playlist began anew
 just after it had listed the missing seconds. A run that follows this origin's own last chunk now keeps its counts. TestAGatewayGoesOnWhenItsOriginOutranksARival shows it.

@@ -13,7 +13,7 @@ that comes over 10 s after the search began.
 
 **A wrong first try** had a bound of 5 s. With both origins and one of four keepers just killed, every search waits 5 s for that keeper, so none was reused, and a mirror got 9 files in 45 s.
 
-**A wrong second try** put the list of chunks under that rule too. A tester showed that a replay from a slow keeper then fetched it three times, and began after 40 s in place of 4. That list says as of when it is complete, so a slow one is kept as before, or for as long again as it took if it may be short.
+**A wrong second try** put the list of chunks under that rule too. A separate check showed that a replay from a slow keeper then fetched it three times, and began after 40 s in place of 4. That list says as of when it is complete, so a slow one is kept as before, or for as long again as it took if it may be short.
 After an outage that held its search for 9 s, a replay therefore lacks new seconds for 47 s.
 
 **Tests.** TestAReplayFetchesASlowListOfChunksOnce, TestASlowSearchIsKeptNoLongerThanAQuickOne and TestASearchThatWaitedForADeadPeerIsStillReused. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file

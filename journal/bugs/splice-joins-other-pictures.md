@@ -1,6 +1,6 @@
 # After a split, players decoded one telescope's frames on another's picture
 
-**Found by** a tester of the core, with a keyframe every 2 s and a cut on one side of a split.
+**Found by** a separate check of the core, with a keyframe every 2 s and a cut on one side of a split.
 
 **How it showed.** At the heal, `/live.ts` gave a second of pictures that no encoder had made.
 

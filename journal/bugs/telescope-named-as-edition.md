@@ -1,6 +1,6 @@
 # An edition with a telescope named `edition.jsonl` could not be fetched
 
-**Found by** a tester's reading of the code, and then reproduced with real processes.
+**Found by** a separate reading of the code, and then reproduced with real processes.
 
 **How it showed.** `publish` accepted it, and `get` and `verify` then failed for all that telescope's files. With `SHA256SUMS`, a mirror had a file and a folder of one name.
 

@@ -10,7 +10,7 @@
 
 **A wrong turn.** The first version simply ran the job again. A review found that this made each watched file the newest version, and so undid a correction that had been added from elsewhere. It also ended if one of its paths had gone.
 The job now carries the files that it has reported, and leaves their order alone. For that, a job may take 256 MiB in place of 8.
-A tester of that fix then found that the job still counted their copies, and added them again if a keeper was off at that moment. It did the same at an origin that was restored from its key, whose list was still short. It now checks neither copies nor the list for them.
+A separate check of that fix then found that the job still counted their copies, and added them again if a keeper was off at that moment. It did the same at an origin that was restored from its key, whose list was still short. It now checks neither copies nor the list for them.
 The independent check then saw it print "archived" for them again, even with every copy gone. It now says nothing more of them, like a watch that was never interrupted.
 
 **Tests.** TestAWatchAtTheOriginGoesOnAfterARestart and TestAWatchThatResumesAtTheOriginUndoesNoCorrection

@@ -1,6 +1,6 @@
 # A watch took a scratch file for a frame, and a frame for a scratch file
 
-**Found by** a tester of the fix that [keeps a watch scanning while it adds](watch-blind-during-a-pass.md). Both faults were older than that fix.
+**Found by** a separate check of the fix that [keeps a watch scanning while it adds](watch-blind-during-a-pass.md). Both faults were older than that fix.
 
 **How it showed.** A file that lived for 3 s around the start of a long upload was called failed. A frame that lay there for 30 s, and went 2 s after the upload, was called skipped, and the watch exited with 0.
 

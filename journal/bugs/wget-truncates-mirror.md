@@ -1,6 +1,6 @@
 # The documented wget command cut a mirror's good files short
 
-**Found by** a tester of the clients. The command was run again on a whole mirror, and the peer was stopped after 4 s. A file of 40 MB then had 9.5 MB.
+**Found by** a trial with real clients. The command was run again on a whole mirror, and the peer was stopped after 4 s. A file of 40 MB then had 9.5 MB.
 
 **Cause.** The command lacked `-N`, so each run emptied every file and fetched it again. The test of corrections added that flag itself, which hid the gap.
 

@@ -15,4 +15,4 @@ Both were withdrawn, so `get` gave the uncorrected `a.fits`.
 
 **Cost.** Withdrawing the same bytes under several names takes one command for each.
 
-A tester of this fix found that a second `--undo` with the same `--name` restored a longer name instead. The name is now chosen before the listed files are left out.
+A separate check of this fix found that a second `--undo` with the same `--name` restored a longer name instead. The name is now chosen before the listed files are left out.

@@ -1,6 +1,6 @@
 # A keeper and an origin took the folder below an unmounted drive for their own
 
-**Found by** a tester's reading of the code, and then reproduced with real processes and bind mounts.
+**Found by** a separate reading of the code, and then reproduced with real processes and bind mounts.
 
 **How it showed.** A keeper's folder had been copied to a larger drive, which was mounted over the old files. The drive was unmounted for 12 s of a show.
 The keeper gave no warning and acknowledged 12 chunks, which were called archived. When the drive returned, it had none of them.
