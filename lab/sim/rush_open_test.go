@@ -48,3 +48,18 @@ func TestARushThatFillsTheServersGetsAPictureInTime(t *testing.T) {
 		]`, slowly, atOnce)
 	knownbug.Open(t, "When a rush first fills the servers, many joiners of the next 10 s wait over 6 s for a picture.", seen)
 }
+
+// Another server has room for all. The one in the link has little upload for its answers.
+func TestBrowsersGetAPictureThoughTheLinksServerIsBusy(t *testing.T) {
+	const ample, narrow = 100, 3
+	seen := missesOnlyWith(t, `
+		duration_s = 30
+		expect = ["first_picture_s.p99 <= 6"]
+		origin = {upload_mbps = 8}
+		crowd = [
+			{kind = "relay", count = 1, in_link = 1, arrive_s = 0, download_mbps = 1000, upload = [{share = 1, mbps = %d}]},
+			{kind = "relay", count = 1, arrive_s = 0, download_mbps = 1000, upload = [{share = 1, mbps = 2000}]},
+			{count = 400, kind = "phone", unreachable = 1, arrive_s = [10, 15], upload = [{share = 1, mbps = 1}]},
+		]`, ample, narrow)
+	knownbug.Open(t, "If browsers arrive faster than the servers in the link can answer, joiners can wait 6 s or more for a picture.", seen)
+}
