@@ -76,7 +76,7 @@ Those who come first take the open hosts' full slots, and no forecast knows how 
 
 ## Where the room lies idle
 
-`crowd` loses 0.636 of its seconds, and its limit is 0.63. Why the loss grows with the crowd is not known.
+`crowd` lost 0.636 of its seconds, and its limit is 0.63.
 These are single runs on seed 1 near 884df82a, with the servers' upload divided among six servers. None of the changes was kept.
 
 | Scale | Change | Lost | Dark seconds | First picture p99 |
@@ -98,8 +98,49 @@ A patch that was not committed summed up every peer's slots. This is second 180 
 - Behind ordinary NATs, 212 of 2,337 full slots and 715 of 3,865 small ones are unused.
 - At open viewers, 572 of 1,342 small slots are unused.
 
+## Putting idle room to use
+
+The same kind of patch was then run at scale 0.15. At second 180, with about 26,000 viewers, this much was idle:
+
+| Where | Idle | Why |
+| --- | --- | --- |
+| Behind symmetric NATs | 986 full slots | Such a relay needs a place at an open host, and waited for one behind thousands of phones. The 27 that had one were full. |
+| Behind ordinary NATs | 878 full slots | A free slot takes 2 to 3 s to be reported, offered and dialled. About half of all grants were moves, and each move frees another slot. |
+| The same | 3,456 small slots | That is the spare, which also grew faster than the crowd. |
+
+Each of these rows is one change by itself, at 7b36a5ea. It is one run of `crowd --scale 0.1`, cut off at 145 s and so without the rush or faults.
+Differences of 0.002 may be chance.
+
+| Change | Lost | First picture p99 | Kept |
+| --- | --- | --- | --- |
+| None | 0.5549 | 5.01 | |
+| Relays behind symmetric NATs go first in the waitlist, from four slots up | 0.5496 | 5.23 | Yes, from five slots up |
+| Subtrees of under eight do not climb, unless they have many slots | 0.5497 | 5.16 | Yes, for under 16 viewers and slots together |
+| Only leaves do not climb | 0.5533 | 5.40 | No |
+| A relay that fills its upload to the brim does so for both pictures, and from two leaves up | 0.5522 | 5.00 | No. It spends headroom, and the lag's p99 rose by 0.16 s. |
+| Weak relays give up their whole slots to the small picture before strong ones | 0.5532 | 5.04 | No |
+
+These are whole runs of `crowd --scale 0.15` on seed 1. "Both rules" are the two that were kept. The extra spare was 6% of the small picture's viewers beyond 4,000, and its removal was not run by itself.
+
+| Changes | Lost | Room used | Dark seconds | First picture p99 |
+| --- | --- | --- | --- | --- |
+| None | 0.6237 | 0.715 | 14 | 5.24 |
+| Both rules, and no extra spare | 0.6102 | 0.741 | 26 | 5.50 |
+| **That, and a joiner turns to an open relay after 2.9 s in place of 3.3** | 0.6108 | 0.745 | 38 | 5.20 |
+| The second row, with the brim and weak relays first | 0.6080 | 0.744 | 23 | 5.27 |
+| The second row, with the brim, 2.7 s and `SmallSpare=0.07` | 0.6031 | 0.753 | 112 | 6.09 |
+| The second row, but small branches climb in the small tree, and heads of branches also offer the permits that they have passed up | 0.6065 | 0.746 | 55 | 5.41 |
+
+The second, fourth and fifth rows drew the line for climbing at eight viewers. The last row is the next thing to try on more seeds.
+
+Nothing was chosen on `crowd-small`. With both rules and no extra spare, seeds 2 and 3 lost 0.628 and 0.612, and had a first picture p99 of 5.37 and 5.40 s. Near e0543867 they had lost 0.639 and 0.620.
+Seed 1 fell from 0.615 to 0.603 at 1251ba6c, with one `lost-to-joiner`.
+
+A quarter of the room is still unused. Only open viewers can reach a symmetric NAT, and they are 1.6% of this crowd, so most of those slots can never be filled.
+
 ## Wrong guesses
 
+- Slow phones were thought to hold hundreds of full slots while they tried them. They held six.
 - Relays cut their upload figures 1,200 times in a run. The guess was that filling the remainder leaves no margin. In fact the small node's datagrams bypassed the shared pacer, and mending that left 65.
 - A relay with a narrow downlink was made to leave the small tree at once. That sent its children away without a search, so it was undone.
 - Letting a late child keep joiners off its relay is right for the full picture. A server always has a late one among its hundreds of small children, so that rule refused thousands of joiners.
