@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -14,7 +13,6 @@ import (
 
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
-	"umbra/lab/knownbug"
 )
 
 // showBegan is the time of the first picture in openSegments.
@@ -137,13 +135,11 @@ func TestTheLivePageKeepsItsPlayerFromOneLongExposureToTheNext(t *testing.T) {
 	publish(t, origin.RTMPURL, "-vf", "select='isnan(prev_selected_t)+gte(t-prev_selected_t,7)'", "-fps_mode", "passthrough", "-g", "1", "-tune", "zerolatency")
 	eventually(t, "a picture", func() bool { return eval[bool](p, `document.querySelector("video").played.length > 0`) })
 	time.Sleep(14 * time.Second) // a start may take a second load
-	var reloaded error
-	for before, until := eval[int](p, "loads"), time.Now().Add(time.Minute); reloaded == nil && time.Now().Before(until); time.Sleep(time.Second) {
+	for before, until := eval[int](p, "loads"), time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(time.Second) {
 		if eval[int](p, "loads") > before {
-			reloaded = errors.New("the page loaded its player afresh")
+			t.Fatal("the page loaded its player afresh")
 		}
 	}
-	knownbug.Open(t, "With exposures of over 5 s and sound, the program's live page goes blank for a moment at many pictures.", reloaded)
 }
 
 func TestTheBrowsersReplayGoesPastAnExposureThatIsLongerThanItLoadsAhead(t *testing.T) {

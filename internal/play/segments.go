@@ -96,6 +96,9 @@ func (r *segmentCache) add(c mixer.Pick, came time.Time) {
 	if spliced == nil {
 		return
 	}
+	if r.mostInPlayer == 0 {
+		spliced = withinItsSound(spliced)
+	}
 	files := filesOf(time.Unix(0, int64(c.Time)), spliced, r.lastFile)
 	for _, f := range files {
 		f.came = came
@@ -114,6 +117,20 @@ func (r *segmentCache) add(c mixer.Pick, came time.Time) {
 	// A fresh array each time, since views share the old one.
 	kept := r.current.segments
 	r.current.segments = append(kept[max(0, len(kept)+1-keptSegments):len(kept):len(kept)], seg)
+}
+
+// exposureLead is how much sooner the page shows a long exposure. That is the furthest that it plays from the end of its sound.
+const exposureLead = 4 * media.Second
+
+// withinItsSound moves a long exposure's picture to where the page has sound. Its own comes only with the next picture,
+// and a browser plays only what has both.
+func withinItsSound(seg *media.Segment) *media.Segment {
+	if len(seg.Video) > 1 || len(seg.Audio) == 0 || min(seg.Length(), seg.Video[0].DTS-seg.Audio[0].DTS) <= exposureLead+media.Second/2 {
+		return seg
+	}
+	moved := *seg
+	moved.Video = media.Shifted(seg.Video, -exposureLead)
+	return &moved
 }
 
 // splice returns nil for a chunk that players cannot decode, or would show too late.
