@@ -11,5 +11,7 @@ The replay's "Shown live at" comes from the same place.
 
 **Cost.** With long exposures the page says "Behind" for more of the time, which is true.
 
-**A regression that is open.** A separate check showed that the page now finds itself an exposure late, and loads its player afresh: 7 times in 56 s with exposures of 7 s, each with 0.15 s of blank video.
-That load is what brings the new picture, since the playhead stands where the sound ends, just short of it. So the fix stays. TestTheLivePageKeepsItsPlayerFromOneLongExposureToTheNext is expected to fail.
+**A regression.** The page then found itself an exposure late, and loaded its player afresh: 7 times in 56 s with exposures of 7 s, each with 0.15 s of blank video.
+That load was what brought the new picture, since the playhead stood where the sound ends, just short of it.
+The page's segments now have such a picture 4 s sooner, which is the furthest that the page plays from the end of its sound. With 1 s it still loaded afresh once in a minute of 7 s exposures, and with 2 s once at 12 s exposures.
+With 4 s it did not in two minutes at 5 s and at 12 s, except once at the second picture of a show. The test is TestTheLivePageKeepsItsPlayerFromOneLongExposureToTheNext.
