@@ -91,6 +91,9 @@ func (b *Ledger) review(now unit.Instant) {
 		if l.state == Pressed && l.Left(now) <= 0 {
 			l.searchedAt = now
 		}
+		if l.account.leases <= l.account.Slots && l.account.Slots > l.fitted {
+			l.searchedAt = 0 // more upload has ended that shortage, so the child gets its time again in the next
+		}
 		switch {
 		case l.Left(now) > 0:
 		case l.state == Pressed && l.rank.Claim == Joining:
