@@ -45,6 +45,12 @@ func (a *attempt) unanswered(now unit.Instant) bool {
 	return a.link.Dialling() && now.Sub(a.began) >= tuning.RedialAfter+a.link.SetupTime()
 }
 
+// expired reports whether the answer to a dial took so long, as in a stall of the line, that the other end may have closed the connection again.
+func (a *attempt) expired() bool {
+	l := a.link
+	return !l.Dialling() && l.try == 0 && l.SetupTime() == 0 && !l.Indoors() && l.RTT >= tuning.UnprovenTimeout
+}
+
 // due returns when the attempt is next to be repeated or given up.
 func (s *search) due(a *attempt) unit.Instant {
 	switch l := a.link; {
@@ -172,6 +178,9 @@ func (s *search) retryDue(now unit.Instant) {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
 		case l.Dialling() && !l.Indoors() && !s.mayReach(&l.Peer, 0): // the node has learnt more about its own NAT
 			u.node.Conns.Close(now, l.Conn)
+		case a.expired():
+			u.node.Conns.Close(now, l.Conn)
+			s.queue = append(s.queue[:min(len(s.queue), maxCandidates-1)], l.Peer)
 		case now < s.due(a):
 		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt+2*l.SetupTime():
 			u.node.Conns.Redial(now, l.Conn)

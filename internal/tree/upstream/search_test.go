@@ -69,3 +69,21 @@ func TestDialsToBrowsersKeepNoViewerInNeedFromAProgram(t *testing.T) {
 		t.Errorf("it dialled only %v", got)
 	}
 }
+
+func TestAPeerWhoseAnswerWasHeldUpIsDialledAfresh(t *testing.T) {
+	for took, afresh := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		now := unit.Instant(time.Hour)
+		f := searchInNeed(now)
+		f.u.line.u, f.u.node.Conns.Closed = f.u, func(_ unit.Instant, c *conn.Conn) { f.forget(c.Role.(*link)) }
+		f.consider(candidate(1, 0))
+		f.dialMore(now)
+		first := f.attempts[0].link
+		now = now.Add(took)
+		f.u.node.Conns.Receive(now, &wire.Packet{Local: first.Name(), Remote: 1, Peer: first.Peer.ID, Msg: &wire.Accept{}})
+		f.retryDue(now)
+		f.dialMore(now)
+		if len(f.attempts) != 1 || f.attempts[0].link.Dialling() != afresh {
+			t.Errorf("after an answer that took %v, want a fresh dial: %v", took, afresh)
+		}
+	}
+}
