@@ -134,7 +134,8 @@ These are whole runs of `crowd --scale 0.15` on seed 1. "Both rules" are the two
 The second, fourth and fifth rows drew the line for climbing at eight viewers. The last row is the next thing to try on more seeds.
 
 Nothing was chosen on `crowd-small`. With both rules and no extra spare, seeds 2 and 3 lost 0.628 and 0.612, and had a first picture p99 of 5.37 and 5.40 s. Near e0543867 they had lost 0.639 and 0.620.
-Seed 1 fell from 0.615 to 0.603 at 1251ba6c, with one `lost-to-joiner`.
+Seed 1 fell from 0.615 to 0.603 at 1251ba6c, with one `lost-to-joiner`. It had none at 63bc465b.
+At a7310e08, seeds 2 and 3 lost 0.626 and 0.610, with 5.28 and 5.31 s and no violation. The search and the counts had changed too by then.
 
 A quarter of the room is still unused. Only open viewers can reach a symmetric NAT, and they are 1.6% of this crowd, so most of those slots can never be filled.
 
