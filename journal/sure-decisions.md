@@ -40,6 +40,9 @@ One attempt failed. Every restored origin held earlier grants if the other was u
 Only an empty disk now takes over the hold, and only from an origin that knew too few keepers to ask.
 A slow run showed one more hole: the empty disk excused keepers that had left before the last checkpoint, though the snapshot had signed that one. It now waits for them while the other origin is unchecked.
 
+The hold was also taken over too often. When both origins lost their disks, the slower one reported that it knew too few keepers, and the other then refused the stations until the operator vouched, though all keepers were up.
+But an empty disk has no history of its own to be wrong about. It no longer reports that, and a restart in mid-recovery no longer makes it count as a copy (TestABackupOnAnEmptyDiskMakesTheOtherOriginHoldNoStation).
+
 Two cases stayed open at first, and [a later design](boot-note.md) closed the second and most of the first. A program could close both by refusing, so there is no proof for them, only a price:
 
 | After a rollback, the only witnesses | What closing it costs |

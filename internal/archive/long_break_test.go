@@ -50,6 +50,7 @@ func TestRevokeIsNotSureOnceTheOtherOriginHasBeenSilentForTwoDays(t *testing.T) 
 	restartAll(s.origin)
 	s.awaitSureRevocation()
 	s.origin.restartTwoDaysLater()
+	s.vouch() // for the break, which says nothing of the other origin
 	wantUnsure(t, s.revokeOnThreeKeepers(), "for a day")
 	s.vouch()
 	s.awaitSureRevocation()

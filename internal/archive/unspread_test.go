@@ -26,6 +26,14 @@ func (s *swarm) signWhatOnlyABackupGets() (backup *host) {
 	return backup
 }
 
+// copyCheckpoints leaves a stopped host as gossip can, which brings the checkpoints before the entries.
+func (s *swarm) copyCheckpoints(from, to *host) {
+	file := func(h *host) string { return filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints") }
+	signed, err := os.ReadFile(file(from))
+	must(s.t, err)
+	must(s.t, os.WriteFile(file(to), signed, 0o600))
+}
+
 func TestAnEntryThatDiesWithBothOriginsDisksLeavesTheArchiveFetchable(t *testing.T) {
 	s := newSwarm(t, 3)
 	_, data := s.addFrame(1000)
@@ -34,11 +42,7 @@ func TestAnEntryThatDiesWithBothOriginsDisksLeavesTheArchiveFetchable(t *testing
 	time.Sleep(3 * tick)
 	s.origin.wipe()
 	backup.stop()
-	// Gossip brings a keeper the checkpoint first, and the entries after it.
-	checkpoints := func(h *host) string { return filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints") }
-	signed, err := os.ReadFile(checkpoints(backup))
-	must(t, err)
-	must(t, os.WriteFile(checkpoints(s.keepers[0]), signed, 0o600))
+	s.copyCheckpoints(backup, s.keepers[0])
 
 	for _, h := range append(s.keepers, s.origin) {
 		h.start()

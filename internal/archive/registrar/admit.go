@@ -39,7 +39,8 @@ func (r *Registrar) Vouch() {
 	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
-	if r.checkpointer.isPaired() {
+	asked := r.parted.askedIfGone.Swap(false)
+	if asked {
 		r.notePartnerInformed(givenUp)
 	}
 	r.recallUnwritten(true)

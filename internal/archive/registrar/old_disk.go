@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -53,7 +52,7 @@ type diskCheck struct {
 
 // beginDiskCheck must come before the registrar runs. A disk with no history is left to recoverHistory.
 func (r *Registrar) beginDiskCheck() {
-	if r.Fresh || r.lostDisk && archived.HistoryLost(r.Catalogue.Heads(), r.Checkpoints.All()) {
+	if r.Fresh || r.hasNoHistoryOfItsOwn() {
 		return
 	}
 	c, now, wall := &r.diskCheck, r.Now(), r.Env.Wall()
@@ -103,6 +102,9 @@ func (c *diskCheck) isPending() bool {
 	defer c.mu.Unlock()
 	return c.pending
 }
+
+// knewTooFew reports whether the disk had a history at the start, and too few keepers to ask about it.
+func (c *diskCheck) knewTooFew() bool { return c.Serials != nil && len(c.Keepers) < placement.Quorum }
 
 // noteRead notes that the catalogue has all of a keeper's entries.
 func (c *diskCheck) noteRead(keeper identity.Key) {

@@ -10,10 +10,11 @@ import (
 
 // parted is what an origin knows while the other is silent. That one may be deciding on the far side of a split. The times are node times.
 type parted struct {
-	oldDiskAt  atomic.Int64 // when this origin was last waiting for keepers to confirm its disk
-	informed   atomic.Bool  // the other origin has been read, and had all its own history
-	vouchedAt  atomic.Int64
-	unanswered atomic.Bool // too few keepers answered when they were last asked
+	oldDiskAt   atomic.Int64 // when this origin was last waiting for keepers to confirm its disk
+	informed    atomic.Bool  // the other origin has been read, and had all its own history
+	vouchedAt   atomic.Int64
+	askedIfGone atomic.Bool // revoke has told the operator that vouching gives the other origin up
+	unanswered  atomic.Bool // too few keepers answered when they were last asked
 }
 
 // partnerWholeAt returns when the other origin last answered for all its decisions, and whether that was its latest report.

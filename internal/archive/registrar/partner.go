@@ -9,7 +9,6 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
-	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
@@ -86,7 +85,7 @@ func (r *Registrar) standing() rpc.Report {
 	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load(), HasOwnHistory: r.hasOwnHistory() || !r.unwatched.Load()}
 	pending := r.diskCheck.isPending() && !r.missedNothing() || r.mayLackRevocation()
 	held := r.grantsHeld.Load() // read last, since a hold begins before the recovery or the check ends
-	report.Unchecked, report.Unwitnessed = pending || held, pending && len(r.diskCheck.Keepers) < placement.Quorum || held
+	report.Unchecked, report.Unwitnessed = pending || held, pending && r.diskCheck.knewTooFew() || held
 	p := &r.partner
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -21,6 +21,8 @@ const (
 	// LostDiskFile is an empty file that exists from a start on such a disk until that recovery is done.
 	// Its name is the one that the first release used.
 	LostDiskFile = "adrift"
+	// beganEmptyFile is an empty file beside it, unless the folder is a copy. All the history there has then come from peers, so a restart goes on with the same recovery.
+	beganEmptyFile = "began-empty"
 	// maxRecovering keepers are read at once.
 	maxRecovering = 16
 )
@@ -29,7 +31,7 @@ const (
 // empty, it records that. It must run before the catalogue's folder is made.
 func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	if !cfg.Fresh && !catalogue.Exists(cfg.FS) {
-		return true, disk.WriteFile(cfg.FS, LostDiskFile, nil)
+		return true, errors.Join(disk.WriteFile(cfg.FS, LostDiskFile, nil), disk.WriteFile(cfg.FS, beganEmptyFile, nil))
 	}
 	if _, err = cfg.FS.Size(LostDiskFile); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -37,9 +39,19 @@ func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	return true, err
 }
 
+// hasNoHistoryOfItsOwn reports whether the disk is a lost one that can have nothing from an old copy.
+func (r *Registrar) hasNoHistoryOfItsOwn() bool {
+	_, err := r.FS.Size(beganEmptyFile)
+	return r.lostDisk && (err == nil || archived.HistoryLost(r.Catalogue.Heads(), r.Checkpoints.All()))
+}
+
 // MarkRestored records on a disk that it may be an old copy.
 func MarkRestored(origin disk.FS) error {
 	if err := disk.WriteFile(origin, LostDiskFile, nil); err != nil {
+		return err
+	}
+	err := origin.Remove(beganEmptyFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return forgetStations(origin, func(string) bool { return true })
@@ -118,6 +130,7 @@ func (r *Registrar) concludeRecovery() {
 func (r *Registrar) endRecovery() {
 	if r.recovering.Swap(false) && r.stream.spool.fs.Flush() {
 		r.FS.Remove(LostDiskFile)
+		r.FS.Remove(beganEmptyFile)
 	}
 }
 

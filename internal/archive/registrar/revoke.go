@@ -25,6 +25,7 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	case !s.partner && r.Mux.Standby.Load():
 		return errActingUntold
 	case err == nil && r.partnerCouldHide(ctx, s):
+		r.parted.askedIfGone.Store(true)
 		err = errOtherUninformed
 	case err == nil && r.formerCouldHide(ctx, s):
 		err = errFormerUninformed
