@@ -35,6 +35,7 @@ type home struct {
 	busyUntil unit.Instant
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
+	cutsSmall bool
 
 	makesNoSmall bool
 
@@ -88,7 +89,8 @@ func (h *home) run(seconds float64) {
 				if train.Datagrams() > 1 {
 					p = train.Cut(i, 1)
 				}
-				if h.busyUntil.Sub(h.now) < queue && !(h.cutsFull && p.Picture == chunk.Full) {
+				cut := h.cutsFull && p.Picture == chunk.Full || h.cutsSmall && p.Picture == chunk.Small
+				if h.busyUntil.Sub(h.now) < queue && !cut {
 					h.busyUntil = max(h.busyUntil, h.now.Add(-h.burst)).Add(h.rate.Time(p.Size()))
 					h.inFlight = append(h.inFlight, arrival{max(h.busyUntil, h.now).Add(latency), p})
 				}

@@ -3,10 +3,12 @@ package pictures
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/census"
+	"umbra/internal/tuning"
 )
 
 func (h *home) counted() census.Seconds { return h.origin.Status(h.now).Origin.Quality.Total }
@@ -77,6 +79,21 @@ func TestAViewerThatChangesPictureIsCountedOnce(t *testing.T) {
 		}
 		if small := h.origin.Status(h.now).Origin.Small; (small == 1) != save {
 			t.Errorf("after %v it counts %d on the small picture", h.passed, small)
+		}
+	}
+}
+
+// The origin answers late, and then no longer in the small tree. That node is joining when the person has long been waiting.
+func TestAJoinerIsCountedInEachSecondWhileItsSmallNodeIsNew(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.viewer.SaveData(h.now, true)
+	h.cutsFull, h.cutsSmall = true, true
+	h.run(6)
+	h.cutsFull = false
+	for range 30 {
+		h.run(0.5)
+		if s := h.origin.Status(h.now).Origin; s.People.Queued != 1 || s.Caveats.Age > tuning.QueueReport+time.Second {
+			t.Fatalf("after %v the origin counts %+v, as of %v ago", h.passed, *s.People, s.Caveats.Age)
 		}
 	}
 }

@@ -1,0 +1,39 @@
+package census
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"umbra/internal/net/wire"
+	"umbra/lab/knownbug"
+)
+
+// Three viewers leave the small picture just after a second has begun. Then three others, whose clocks lag, turn to it.
+func TestPeopleWhoChangePictureAreCountedUnderTheRightOne(t *testing.T) {
+	const each, changeAfter = 3, 100 * time.Millisecond
+	full, small := new(Total), new(Total)
+	for _, lag := range []time.Duration{0, 300 * time.Millisecond} {
+		var person Person
+		person.Take(start.Add(-time.Second), start.Add(-time.Second))
+		for passed := time.Duration(0); passed < time.Second; passed += 50 * time.Millisecond {
+			now, tree := start.Add(passed), full
+			if (passed < changeAfter) == (lag == 0) {
+				tree = small
+			}
+			takes := person.Take(now, now.Add(-lag))
+			if takes {
+				tree.Receive(now, new(Link), &wire.Count{Tallies: []wire.Tally{{Second: secondOf(now.Add(-lag)), People: wire.People{Watching: each}}}})
+			}
+		}
+	}
+	shown := Read(start.Add(4*time.Second), full, small)
+	if shown.everybody() != 2*each {
+		t.Fatalf("%d people are shown as %+v", 2*each, shown)
+	}
+	var seen error
+	if shown.Small > each {
+		seen = fmt.Errorf("%d had the small picture at any moment, and the origin shows %d", each, shown.Small)
+	}
+	knownbug.Open(t, "While many viewers change picture at once, or just after a reopening, the console can count a few of them under the wrong heading.", seen)
+}
