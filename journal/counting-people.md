@@ -81,9 +81,9 @@ The sum now goes by the second's number, and none of 1,400 fresh schedules had t
 Ten of them still showed a wrong number for one picture, for up to 5 s. Two runs with too high a count were read, and in both many viewers were changing picture.
 Viewers count themselves at slightly different moments of a second, which may explain those. The low counts were not traced.
 
-## Wrong counts that remain
+## Wrong counts at 884df82a
 
-At 884df82a, 10 of 1,000 schedules of `random --lines` had a wrong count. Four were read second by second, and so was `big-server-lost`. None of these is mended.
+At 884df82a, 10 of 1,000 schedules of `random --lines` had a wrong count. Four were read second by second, and so was `big-server-lost`.
 
 | Run | What the origin had received |
 | --- | --- |
@@ -100,3 +100,47 @@ Three changes were built, and none was kept.
 | If the figures add up to more than any second has counted, all come from the fullest second. | Wrong figures in 300 schedules rose from 3 to 21, nearly all too low. The fullest second is probably often the oldest, and so too old. |
 | A viewer with no parent gives its counts to its server every 2 s, and does not hold them for 8 s. | The wrong reading in `big-server-lost` stayed the same. That hold had been blamed for it, which was a wrong guess: no viewer in the trace was holding yet. |
 | A small node that is joining counts its person as queued once the person has waited 2.5 s. | Wrong readings in a shortened `big-server-lost` rose from 1 to 8. The first picture's p99 fell from 17 s to 14 s in that one run, for a reason that is not known. |
+
+## One second for all figures
+
+Real programs in a shortage with no fault showed 45 people for 35, and in another trial 29 for 24. The simulator had never objected, because its checker judged each figure alone:
+a queue of 10 and a small picture of 20 can both have been true in the last 5 s, though never together. The checker now judges their sum too. What had looked like 1 schedule in 100 was over half of them.
+
+The rule is now that each person is counted once in each second, by one party, and that all figures on show are from one second.
+
+| Change, each on top of the last | Of the 300 schedules of `random --lines` from 910100, with a wrong count |
+| --- | --- |
+| None, with the old checker | 4 |
+| None, and the sum is checked | 171 |
+| All figures are from one second: the oldest, unless a later one has no lower figure, or has more people and has had time enough | 3: two too low, and one too high for one picture |
+| Whichever node speaks for the person takes the second, on the better of the two nodes' clocks. A joining small node counts a person who has waited 2.5 s as queued. | 5: none too low, but three too high in the sum after the origin had restarted |
+
+The first change is close to one that had failed above. That one took the fullest second whatever its age, and a growing audience's fullest second is probably a young one that still lacks the queue.
+
+The three new faults were first blamed on waiters whose messages came late, and then on an origin's clock that had been set back. Both were wrong guesses for the one that was traced, 910226.
+A viewer took a new run's backlog for the time, stepped back from second 38 to 34, was told better, and counted itself in 38 again. A person now remembers the seconds in which it was counted for as long as they can be shown.
+Tagging each count with its run was not built, because after a plain restart it would drop all those who are still on the last run's clock.
+
+| Fresh schedules at 63bc465b | With a wrong count | Sum too high | Too low |
+| --- | --- | --- | --- |
+| 300 of `--lines` from 930000 | 3 | 0 | 0 |
+| 100 of `--backup` from 41000 | 2 | 0 | 0 |
+
+On real programs, the shortage that showed 29 for 24 was right in two runs, and so was a run with 26 faults.
+
+### People with no parent, in a crowd
+
+Such a viewer held its counts for 8 s to spare the origin, so they were never shown. It now gives them each second to the server that last answered it, to which a browser already has a connection.
+The server adds them to its own, so the origin gets no further message. A batch is repeated only to the party that first got it.
+
+`big-server-lost` had shown 12,963 people for 10,200, and a queue of 322 for at least 340. With all the changes it had no wrong reading, so this one's gain by itself is not known.
+In that one pair of runs, questions rose from 0.65% to 0.68% of the stream's bytes, and the origin's peak of control traffic was 14.5 Mbps before and 14.7 after.
+Dark seconds were 3 and 11 of 153,000, and the last viewer recovered after 9 and 15 s. Whether that is chance was not tested.
+
+### What is left
+
+All five fresh faults had too many on the small picture, by 2 in four of them and by 7 in 41082. There the show had just been reopened, and small nodes that still said "ended" probably counted people who were behind.
+In 910287, viewers' clocks were uncertain by up to 0.4 s while joiners passed through the small picture. The other four were not traced.
+
+Of 400 schedules from 920000, played before the last change, two showed too few: lines failed while the audience grew, so the missing were not called unheard.
+Ten counts lost beside ten joiners look the same as ten who left beside ten joiners. The console therefore says "at least", and gives the second's age.
