@@ -18,7 +18,7 @@ func linesWithSmall(schedule uint64) *scenario.Scenario {
 
 func TestTheOriginIsNotOverbookedBesideTheSmallPicture(t *testing.T) {
 	seen := firstShowing(t, linesWithSmall, 900176, 200, breachOf(invariant.Overbooked))
-	knownbug.Open(t, "Under faults, an origin can in rare cases take one viewer more than its upload feeds.", seen)
+	knownbug.Open(t, "Under faults, an origin or a relay can in rare cases take one viewer more than its upload feeds.", seen)
 }
 
 func TestNoChildIsSentAwayBesideAFreeSlot(t *testing.T) {
