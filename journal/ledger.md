@@ -155,40 +155,86 @@ The hope was that rules would go. Some did: the separate path for an unsure yiel
 But tickets, promises and owed places were added. **With `ledger` counted, the code has grown by 555 lines,** and `admission` has grown too.
 The function that judges a request is as long as before, because who *may* have room is still policy. Only who *loses* it has become one rule.
 
+## Causes that a trace of every failure found
+
+At 7b36a5ea, 1,800 seeds (1,200 from 910,001, and 300 each from 920,001 and 930,001) had `lost-to-joiner` in 35 schedules and `sent-away` in 7. Nearly all were traced, as were failures that the fixes then brought up.
+
+| Cause | Seen in | Change |
+| --- | --- | --- |
+| A viewer that had lost the full picture joined the small tree as a newcomer. The hold that protects viewers from joiners then kept it dark. | 920053, 930130 | It keeps its standing in both trees. |
+| A small viewer took its parent's queue for its own line, and so looked for no other parent. | 920124, 930115, 930263 | A line that carries bursts at the full picture's rate is not blamed. |
+| A peer that two answers named was dialled twice. Six slow dials kept a viewer from a free slot. | 911130, 910666, 910179 | Each is dialled once, and one attempt is always on a program. |
+| Any dip of the budget counted as lost upload, once a slot had gone to the other picture. | 920064, 930045 | The dip must cost a slot. |
+| A slot came free while a child was pressed, and the other picture took it before the next round. | 930014 | The pressed child gets it at once. |
+| A frozen origin counted its pause as its children's search. | `--backup --small=false` 21320 | The search starts afresh. |
+| An introducer used a dead connection to a hidden relay for 7 s. | `--small=false` 139 | It uses the one that it heard last. |
+| After a stall, an orphan waited over 7 s on connections that the other ends had closed as unproven. | `long-stalls` | It dials afresh. |
+| An origin whose leases did not fit began a trial. | 920064 with `--seed 2` | It refuses. No test covers this. |
+
+Each row below is 42 of those schedules on five new network seeds, so 210 runs. The later rows each add one rule to the second.
+
+| Rule | `lost-to-joiner` | `sent-away` | Seconds in neither picture | Kept |
+| --- | --- | --- | --- | --- |
+| 7b36a5ea | 31 | 2 | 22,242 | |
+| Standing in both trees, the dials and the dip, which were not measured apart | 31 | 4 | 19,105 | Yes |
+| A wide line is not blamed | 19 | 3 | 18,162 | Yes |
+| A small relay keeps its last slot for a late child | 24 | 4 | 19,823 | No |
+| A small viewer is in need, and takes no joiner, from 2.5 s late | 21 | 7 | 24,716 | No |
+| A late viewer on a poor line declines an invitation to move | 35 | 5 | 21,442 | No |
+
+These have ten network seeds each, so 420 runs.
+
+| Rule | `lost-to-joiner` | `sent-away` | Seconds in neither picture | Kept |
+| --- | --- | --- | --- | --- |
+| The kept rules above | 34 | 9 | 37,411 | |
+| A pressed child dials two at once, and has a second more in the small tree | 41 | 7 | 34,242 | No |
+| A late viewer does not climb, and a pressed one does not blame its line | 37 | 8 | 38,525 | No |
+| A narrow line turns to the small picture from 5 s late, not 7 s | 39 | 9 | 37,627 | No |
+| The kept rules, with freed room going to a pressed child and no trial beyond the budget | 47 | 8 | 38,025 | Yes |
+
+Chance moves such a count by about 6, so the last row may be a real loss. It was kept because no eviction in it lacked a reason.
+The guess had been that a viewer's standing in the small tree was the main cause. It mended its own seeds, and others failed in their place.
+
+`crowd --scale 0.02` has the million's evictions after the servers fail, in seven minutes of one core. Seeds 1 and 2 had 27 and 25 violations before these changes, and 39 and 11 with the first four. The cause is in the last table below.
+
+An origin could also pass `--upload`. The archive took 88% of it whatever the messages took, which made 102% in a test with a flood of questions. It now gives way once the last second has used 95%.
+A backup that once sent 10.92 Mbps against 10 may have had that cause, but that run was not repeated.
+
 ## Where the goals stand
 
-These are 1,400 fresh seeds of `random --lines`, from 900,001, with both pictures, at f612a649. The goal was 3,000 seeds with none of these violations, and it is missed.
+The goal was 3,000 fresh seeds of `random --lines` with none of these violations, and it is missed. All have both pictures, and each schedule counts once, for its first violation.
 
-| | Schedules |
-| --- | --- |
-| `lost-to-joiner` | 19 |
-| `sent-away` | 5 |
-| `relay-overbooked` | 2 |
-| `wrong-child-gives-way` | 0 |
-| A wrong count on the console, which fails no run | 10 |
+| Schedules with | f612a649: 1,400 from 900,001 | 7b36a5ea: the 1,800 above | 63bc465b: 3,000 from 1,000,001 |
+| --- | --- | --- | --- |
+| `lost-to-joiner` | 19 | 34 | 50 |
+| Of those, in the small picture | Not counted | 20 | 15 |
+| `sent-away` | 5 | 7 | 5 |
+| `relay-overbooked` | 2 | 0 | 1 |
+| `wrong-child-gives-way` | 0 | 0 | 0 |
+| `tree-misreported` | Not counted | 1 | 1 |
 
-The middle three rows count only a schedule's first violation. In 1,000 seeds with the full picture alone, 2801a211 had 2, 123, 12 and 1 of the first four.
-Three of the five evictions were beside a free slot, and were not traced. In the other two the child had been pressed for over 3 s, and the check saw no orphan that explained it.
+So `lost-to-joiner` went from 1.9% of schedules to 1.7%, which is within chance. Its share in the small picture halved, and that in the full one rose by half.
+Chunks lost after admission rose from 6.9 to 7.3 for each 1,000 played. The last column also has that commit's other changes to the tree.
+In 1,000 seeds with the full picture alone, 2801a211 had 2 with `lost-to-joiner`, 123 with `sent-away`, 12 overbooked and 1 with the wrong child.
 
-The mean room used is 0.75, where 2801a211 had 0.82. That figure counts only the full picture, so some of the difference is upload that now carries the small one.
+The mean room used is 0.755, where 2801a211 had 0.82. That figure counts only the full picture, so some of the difference is upload that now carries the small one.
 
 The code was to shrink, and that is missed too. These are lines, struct fields and constants, without tests. The later column includes the small picture, buildings and the work for large servers.
 
-| Package | 2801a211 | 742707d2 |
+| Package | 2801a211 | 63bc465b |
 | --- | --- | --- |
-| `downstream` | 2,400, 134, 2 | 2,942, 146, 12 |
+| `downstream` | 2,400, 134, 2 | 3,005, 149, 13 |
 | `admission` | 1,034, 87, 9 | 1,289, 94, 10 |
-| `tuning` | 705, 12, 271 | 917, 18, 340 |
-| `ledger` | | 750, 45, 27 |
-| All of `internal/tree` | 12,027, 881, 89 | 20,788, 1,426, 242 |
+| `tuning` | 705, 12, 271 | 920, 18, 341 |
+| `ledger` | | 764, 45, 27 |
+| All of `internal/tree` | 12,027, 881, 89 | 20,788, 1,426, 242 at 742707d2 |
 
 ### What is still missed, and why
 
 | Goal | Figure | Cause, as far as it is known | Tried | Expected failure |
 | --- | --- | --- | --- | --- |
-| No `lost-to-joiner` | 21 of 1,000 seeds from 910,001 at 884df82a. 10 of 600 at 0b1b3777, half each from 920,001 and 930,001. | [Four causes](#both-pictures-on-a-narrow-line). In 10 of the 21, a viewer of the small picture went on losing seconds while a joiner got in. Those were not traced, and are the place to begin. | The rules above. Letting a displaced viewer ask for the small picture as an orphan was not tried. | TestNoViewerOnAPoorLineLosesToAJoiner, TestNoViewerInACrowdLosesToAJoiner |
-| No `sent-away` | 2 and 3 of the same seeds | In two, the child's search missed a free slot. In three, the relay still had its slots and the check saw no reason for the eviction. None was traced. | [Three earlier causes](#evictions-beside-a-free-slot) were mended. | TestNoChildIsSentAwayBesideAFreeSlot |
-| No `relay-overbooked` | It was the first violation in none of those 1,600. Schedule 900176 has it on 4 of 16 network seeds. | Not traced. Both known schedules have it at the origin, by one child. | Nothing since the ledger | TestTheOriginIsNotOverbookedBesideTheSmallPicture |
-| 1,000 starved processes are live within 15 s | Not measured at that size. 400 needed 38 s on a busy machine, and 180 needed 2.7 s. | A crowd with no processor time to spare cannot catch up. | [Four changes](upload-budget.md#overload-that-fed-itself) | None at that size, which needs 20 idle cores |
+| No `lost-to-joiner` | 50 of 3,000 | Those 50 were not traced. In most earlier traces, a viewer with round trips of 0.4 to 1 s, or a narrow downlink, is seconds late and never catches up, and a joiner gets in nearby. In others a small viewer's parent fails, and dials to browsers take longer than it has. In a few, a viewer has twice blamed its own line and asks again as a joiner, or a building's head has never played and asks as one. | [The rules above](#causes-that-a-trace-of-every-failure-found) | TestNoViewerOnAPoorLineLosesToAJoiner, TestNoViewerInACrowdLosesToAJoiner |
+| No `sent-away` | 5 of 3,000, four of them beside a free slot. Dozens in a crowd whose servers fail. | In three traces, one of them in a crowd, the free slot was at a relay 1.5 to 4 s late. It refuses a child that is less late, or its trial never ends, and few hear of it. Seed 1000300 had no free slot, and was not traced. | [Three earlier causes](#evictions-beside-a-free-slot) and five later ones were mended. A longer search gained nothing. | TestNoChildIsSentAwayBesideAFreeSlot |
+| No `relay-overbooked` | 1 of 3,000, seed 1000368. Schedule 900176 has it on 8 of 32 network seeds. | In 900176, an origin wakes from a pause and grants the requests that waited in its socket. Why it then counts one child fewer than the check was not found. | Ignoring requests that had waited 3 s changed nothing. | TestTheOriginIsNotOverbookedBesideTheSmallPicture |
 | Nothing gets worse | Room used is 0.75, and was 0.82. Plain schedule 87 recovers late on 3 of 16 network seeds at 0b1b3777. | The figure leaves out the small picture's upload. In 87, [joiners seem to be held for late viewers](late-recovery.md). | Holding them only while room is tight was not tried. | TestEveryoneIsBackSoonAfterASmallOriginWasThrottled |
-| Less code | The four packages have 5,947 lines at 0b1b3777, and had 4,139. | Who may have room is still policy, and the small picture added rules. | [The rules that went](#size) | TestTheRulesForSlotsAreShorterWithTheLedger |
+| Less code | The four packages have 5,978 lines at 63bc465b, and had 4,139. | Who may have room is still policy, and the small picture added rules. | [The rules that went](#size) | TestTheRulesForSlotsAreShorterWithTheLedger |
