@@ -126,7 +126,7 @@ Tagging each count with its run was not built, because after a plain restart it 
 | 300 of `--lines` from 930000 | 3 | 0 | 0 |
 | 100 of `--backup` from 41000 | 2 | 0 | 0 |
 
-On real programs, the shortage that showed 29 for 24 was right in two runs, and so was a run with 26 faults.
+Before the changes, 161 of those 300 were wrong. On real programs, the shortage that showed 29 for 24 was right in two runs, and so was a run with 26 faults.
 
 ### People with no parent, in a crowd
 
@@ -135,7 +135,8 @@ The server adds them to its own, so the origin gets no further message. A batch 
 
 `big-server-lost` had shown 12,963 people for 10,200, and a queue of 322 for at least 340. With all the changes it had no wrong reading, so this one's gain by itself is not known.
 In that one pair of runs, questions rose from 0.65% to 0.68% of the stream's bytes, and the origin's peak of control traffic was 14.5 Mbps before and 14.7 after.
-Dark seconds were 3 and 11 of 153,000, and the last viewer recovered after 9 and 15 s. Whether that is chance was not tested.
+Dark seconds were 3 and 11 of 153,000, and the last viewer recovered after 9 and 15 s. Whether that is chance is not known: runs on two more seeds were stopped before their end.
+Up to then, the sum was too high in both before the changes, and no reading was wrong after. The rush alone has no wrong reading on ten seeds.
 
 ### What is left
 
