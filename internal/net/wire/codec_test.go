@@ -94,7 +94,8 @@ func (f filler) fill(v reflect.Value) {
 // mend makes a bulletin one that an origin could sign. Kept is sent only with the small picture, in the place of a keeper.
 func (f filler) mend(m *SignedBulletin) {
 	if m.Pair != nil && m.Pair.Refused != nil {
-		m.Pair.Refused.Assumed = false // only the archive needs that
+		r := m.Pair.Refused
+		r.Assumed, r.EndClock, r.Heard = false, 0, false // only the archive needs those
 	}
 	m.Small = m.Small || f.largest
 	if m.Small {
