@@ -24,6 +24,7 @@ func TestDatesAloneDeleteNoPicture(t *testing.T) {
 			t.Errorf("on one origin's word it has %+v", got)
 		}
 		s.Settle(sent.ID{Tape: s.Tape(), Number: 1}, sent.Unwanted, true)
+		synctest.Wait() // or deleting its file would make room on the full disk
 		fsys.SetFull(true)
 		settleAll(s, sent.Unwanted)
 		expect(t, s, "[2:3] lost 0")
