@@ -237,4 +237,6 @@ The code was to shrink, and that is missed too. These are lines, struct fields a
 | No `sent-away` | 5 of 3,000, four of them beside a free slot. Dozens in a crowd whose servers fail. | In three traces, one of them in a crowd, the free slot was at a relay 1.5 to 4 s late. It refuses a child that is less late, or its trial never ends, and few hear of it. Seed 1000300 had no free slot, and was not traced. | [Three earlier causes](#evictions-beside-a-free-slot) and five later ones were mended. A longer search gained nothing. | TestNoChildIsSentAwayBesideAFreeSlot |
 | No `relay-overbooked` | 1 of 3,000, seed 1000368. Schedule 900176 has it on 8 of 32 network seeds. | In 900176, an origin wakes from a pause and grants the requests that waited in its socket. Why it then counts one child fewer than the check was not found. | Ignoring requests that had waited 3 s changed nothing. | TestTheOriginIsNotOverbookedBesideTheSmallPicture |
 | Nothing gets worse | Room used is 0.75, and was 0.82. Plain schedule 87 recovers late on 3 of 16 network seeds at 0b1b3777. | The figure leaves out the small picture's upload. In 87, [joiners seem to be held for late viewers](late-recovery.md). | Holding them only while room is tight was not tried. | TestEveryoneIsBackSoonAfterASmallOriginWasThrottled |
+| No scenario misses a limit that it met | `weak-first` misses on seeds 1 to 5 at 627a9e84, on 3 of them at 7b36a5ea, and on one at 2801a211. Eighteen other small scenarios met theirs, on one seed each. | Its tree is a level or two deeper, or its joins are slower. The change that began this was not found. | Nothing | TestWeakFirstMeetsAllItsLimits |
+| `link-servers-lost` has no violation | It meets its limits on seeds 1 and 2 at 627a9e84, but the console's queue is too low in 3 and 4 readings. | Not traced | Nothing | None yet |
 | Less code | The four packages have 5,978 lines at 63bc465b, and had 4,139. | Who may have room is still policy, and the small picture added rules. | [The rules that went](#size) | TestTheRulesForSlotsAreShorterWithTheLedger |
