@@ -35,7 +35,7 @@ func TestEveryoneIsBackSoonAfterASmallOriginWasThrottled(t *testing.T) {
 func firstShowingAtSize(t *testing.T, s *scenario.Scenario, find func(*report.Report) any) error {
 	const seeds = 10
 	if os.Getenv("UMBRA_LARGE_TESTS") == "" {
-		t.Skip("SKIPPED: each seed takes about a minute of one core; set UMBRA_LARGE_TESTS=1")
+		t.Skip("SKIPPED: each seed takes a minute or more of one core; set UMBRA_LARGE_TESTS=1")
 	}
 	skipUnderRace(t)
 	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
@@ -63,4 +63,9 @@ func TestNoViewerInACrowdLosesToAJoiner(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Open(t, "In a crowd of thousands that stays short of room, a few viewers can lose seconds while joiners are let in.", firstShowingAtSize(t, s, breachOf(check.LostToJoiner)))
+}
+
+func TestTheQueueIsCountedWhenTheLinksServersFail(t *testing.T) {
+	seen := firstShowingAtSize(t, load(t, "link-servers-lost"), wrongCountOfPeople)
+	knownbug.Open(t, "When the servers in the link fail under a crowd of thousands, the console can show far too short a queue for some seconds.", seen)
 }
