@@ -106,3 +106,54 @@ Two scripts that passed in that run have failed in others:
 - **After both origins lost their disks twice in about a minute, lists stayed "may be short".** That happened once, at 884df82a, where keepers lost disks too.
   For the five minutes until the run ended, `ls` and `get` by name exited with 1, though the lists had every item of the show and of the telescope that I compared.
   A `get --stream` had fetched nothing when it was stopped after a minute. I guess that an entry was signed and then lost with its disk, but did not confirm that.
+
+## The second check, up to cd1b6558
+
+Another model that wrote none of the product held the list against the manual again. These promises had changed:
+
+| | umbra now promises that | Change |
+| --- | --- | --- |
+| W8 | A rush of joiners may push an origin slightly over its `--upload` for a second. | Weaker |
+| F1 | A second that is not wanted is deleted only if the origin said so all the while it was made. Otherwise the sender keeps a copy. | Stronger |
+| F4 | A crash loses only what could not be written yet. | Stronger |
+| O1 | Nobody is counted twice, and the sum is a lower bound of a stated age. | Stronger for too many, weaker for too few |
+| A7 | After a break of over a day, earlier stations wait until the operator vouches. | Safer, and less available |
+
+### Method
+
+The first recorder was lost, so this check has two smaller ones. Both run real programs in network namespaces, with shaped uploads.
+
+- **The archive's run** has two origins, two relays, 29 viewers, eight keepers, stations and fetchers. Its five kinds have every fault, no lost disk, one origin's fault at a time, overlapping ones, or no fault.
+- **The show's run** has `umbra send`, two origins, two relays, five keepers and 16 to 24 viewers of both pictures. An operator ends and reopens the show, and both consoles are read twice a second.
+  It has 90 s of faults, or too little room, or neither. Its checker named each of 16 ways in which a good record was spoiled.
+
+Neither has a building, a gateway, a browser or a second telescope. The 163 scripts that replay earlier bugs have those.
+The show's checker asks nothing of the export within 1.2 s of an end or a reopening, or within 0.35 s before a sender is killed.
+
+### Results
+
+| Commit | Runs | Passed | The others |
+| --- | --- | --- | --- |
+| 7b36a5ea to 3c7e27dc | The show | 21 of 26 | The console counted too many: 27 for 24 with no fault, and four times 17 for 16 after one. |
+| 14d7574c | The archive, and six scripts of random faults | 9 of 10 | Both origins lost their disks, and one restarted while it recovered. Stations and mirrors were then refused to the end of the run. f7f7e07d is the fix. The same seed passed once at 2801a211. |
+| 14d7574c, e5fdb854 | Reopening after a restart, and stopping a sender that is 25 s ahead | 8 of 8 | |
+| 3c7e27dc | The scripts of the tree and of two origins | 46 of 46 | |
+| 63bc465b, which mends the counts | The show, with each seed that had failed | 4 of 4 | |
+| 2be2d98e | The six scripts of random faults, on three seeds | 18 of 18 | |
+| 2be2d98e | All scripts | 160 of 163 | Overloaded: viewers lost seconds in a shortage, and two could not tell. |
+| 2be2d98e | The archive, in each kind | 0 of 5 | Overloaded: two were wrong, and three could not tell. |
+| **cd1b6558, the last code** | The scripts of the tree, the archive and the origins, with those three | 95 of 95 | |
+| cd1b6558 | The archive, in each kind | 4 of 5 | All 35 peers lost one second. |
+| cd1b6558 | The show | 5 of 5 | |
+
+No run lost anything that was called archived, or played a wrong picture. At cd1b6558 the show's runs had 77 faults. Five kills of the sender lost no picture, and none of 1,143 counts was too high.
+
+**The overload** was a load average of 300 to 540 on 32 cores, since the whole test suite ran beside the check. Viewers fell behind and lost seconds even with no fault.
+In the two wrong runs, 28 and 14 chunks that had been played were not archived at the end. Origins had lost their disks in both, and 52 and 29 chunks still waited.
+One of the two also lacked a second in its replay, which was archived 0.8 s after the replay was read. The same seeds ran again at cd1b6558, with a load of 70 to 150.
+
+**The lost second** was missed by the acting origin's feed, which broke for 0.7 s. The backup had it and archived it, but did not take over, so viewers were told of a gap.
+The script puts that down to load, and says that it could not tell. I think that it is [the design](../docs/chain.md#seconds-that-only-one-origin-got), but did not try it on an idle machine.
+
+My checker at first demanded that the first origin has the show back at the end, and so failed one more run. Two origins with the same upload rightly leave it where it is.
+It now demands that exactly one acts, and the table counts that record as passed.
