@@ -55,3 +55,37 @@ played 12 times, with `--tune Pulse` moved by 50 µs. Seed 105 restarts half the
 The first three were guesses. The trace showed the cause: 35 joiners all measured their upload against the origin, which
 times one at once. The last three rows differ by little more than chance. Over 40 to 45 seeds of `shortage` they lost chunks after
 admission in 2, 1 and 0, so the last was taken. Starting at live gives up chunks for certain, which waiting may save.
+
+## Rates at earlier commits
+
+`umbra-lab random` plays them in the simulator. Their seeds played no part in tuning.
+
+| Schedules | Failed |
+| --- | --- |
+| 2,000 with the archive, from 100,001, at bd4fb07 | 3. One recovered late, in one a viewer named the wrong parent, and in one a relay took a joiner just after it refused a viewer in need. |
+| 1,000 with `--lines`, which adds shortages and difficult lines, from 1,001, at f81be82 | In 2 a viewer lost chunks while a joiner was let in. The 1,000 before them, on which a rule was chosen, had 3. Of all 2,000, 2 had another violation. |
+
+With `--lines`, that is 0.2% of schedules, and 2.2 chunks lost after admission for each 1,000 played.
+These runs do not count a wrong figure on the console as a failure. Of the 2,000 schedules with the archive, 39 have one ([causes](counting-people.md)).
+
+Those rates are from before the third release, 9aa19da. The next are at 41a881a5, on seeds from 300,001.
+
+| Schedules | Failed | Chunks lost after admission, for each 1,000 played |
+| --- | --- | --- |
+| 500 plain | 2. A viewer said "behind" for 3.8 s too long, and a slow `add` ended after the run. | 1.6 |
+| 750 with `--backup` | 5. In two a viewer said "behind" for 3 s too long. In one, viewers [played a second again](bugs/repeat-between-far-clocks.md). In one nothing more was archived, because two of four keepers had been caught lying. In one a slow `add` ended after the run. | 1.5 |
+| 1,500 with `--lines`, leaving out 300,501 to 301,000 | 12. In 9 a viewer lost chunks while a joiner was let in, in 2 one named the wrong parent, and 1 recovered late. | 3.4 |
+
+Nothing that was archived was lost, and the console never showed more archived than there was. It had some wrong figure in 7, 42 and 5 of them.
+
+With [leases](ledger.md), 12 of 2,500 schedules with `--lines` failed, on seeds from 710,001. In 7 a viewer lost chunks while a joiner was let in, in 3 one named the wrong parent,
+1 recovered late, and in 1 a relay had a child too many. The mean room used was 0.818.
+
+All those schedules had only the full picture, as with `--small=false`. The next have both, and up to twice the crowd. The first two rows are 120 schedules each, from seed 5,000, without the archive, at 13eba630.
+The last is 300 from seed 920,001 and 300 from seed 930,001, at 0b1b3777.
+
+| Schedules | Failed | Chunks lost after admission, for each 1,000 played |
+| --- | --- | --- |
+| Plain | 4. In 3 a viewer was not back within 15 s, and 1 had `sent-away`. | 5.8 |
+| With a backup origin | 12. In 11 a viewer was not back within 15 s, and 1 had `sent-away`. In one of them a second came in both pictures. | 6.1 |
+| With `--lines` | 13. In 10 a viewer lost seconds while a joiner was let in, and 3 had `sent-away`. The console miscounted people in 5, which fails no run. The mean room used was 0.75. | 6.5 |

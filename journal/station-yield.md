@@ -25,7 +25,19 @@ A fixed default limit was not built, since no figure suits both a 2 Mbps line an
 
 ## What it costs
 
-Alone on a clean line it gets about three quarters of the speed, and with 1% of random loss a third. [The figures](../docs/figures.md#adding-beside-a-live-feed) have those cases.
+Alone on a clean line it gets about three quarters of the speed, and with 1% of random loss a third.
+
+A real `add` and a real SRT feed of 0.9 Mbps, with 200 ms of latency, shared a tail-drop line between two network namespaces for 40 s.
+Each cell is one run, on 32 cores that were busy with other work. A rate counts whole pieces, so it reads low on a narrow line.
+
+| Line, queue and round trip | Frames lost of 1,260 | `add`, Mbps | With `--no-yield`: frames lost | `add`, Mbps |
+| --- | --- | --- | --- | --- |
+| 2 Mbps, 300 ms, 40 ms | 0 | 0.63 | 321 | 0.37 |
+| 2 Mbps, 1 s, 1 ms | 0 | 0.73 | 106 | 0.42 |
+| 2 Mbps, 100 ms, 150 ms | 3, and 0 with `--max-upload 250kbps` | 0.10 | 379 | 0.26 |
+| 10 Mbps, 20 ms, 40 ms | 1 | 3.8 | 10 | 7.4 |
+| 20 Mbps, 100 ms, 100 ms, no feed | | 13.1 | | 17.7 |
+| 20 Mbps, 100 ms, 30 ms, no feed, 1% loss | | 5.6 | | 17.6 |
 
 ## Staying off the line around keyframes
 
