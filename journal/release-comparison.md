@@ -111,3 +111,38 @@ In both tables, the baseline's violations are all `wrong-figure`: the checker re
 
 With `random --lines`, a viewer lost chunks while a joiner was let in in 5.4% of 2,000 schedules at b90d308, and in 2.7% of 10,008 with permits.
 The chunks lost after admission fell from 8.1 to 7.4 for each 1,000 played. With credit, at bd4fb07, the figures are 1.8% of 10,000 and 4.6.
+
+## The third release, with and without the archive
+
+No run had a violation or lost a chunk, of about 65,000 owed in each. The last column ran with `--no-archive`.
+
+| | `totality`, bd4fb07 | `branch`, c87b2f6 | `totality` without the archive, bd4fb07 |
+| --- | --- | --- | --- |
+| The origin's upload, Mbps | 60 | 8 | 60 |
+| The lab was overloaded | no | no | no |
+| Lag p50, s | 1.18 / 1.19 / 1.18 | 1.27 / 1.28 / 1.24 | 1.18 / 1.19 / 1.17 |
+| Lag p99, s | 1.39 / 1.39 / 1.38 | 1.82 / 1.75 / 1.67 | 1.38 / 1.39 / 1.38 |
+| Lag p99.9, s | 1.65 / 1.62 / 1.59 | 2.02 / 1.95 / 1.92 | 1.58 / 1.57 / 1.64 |
+| Join p99, s | 1.31 / 1.36 / 1.32 | 1.59 / 1.74 / 1.57 | 1.49 / 1.38 / 1.45 |
+| Mean depth | 3.14 / 3.14 / 3.14 | 4.64 / 4.83 / 4.52 | 3.15 / 3.14 / 3.14 |
+| Best possible depth | 3.00 | 4.31 | 3.00 |
+| Overhead, % | 9.4 / 9.3 / 9.3 | 9.7 / 9.8 / 9.9 | 9.2 / 9.2 / 9.3 |
+| Cores, all viewers | 10.0 / 9.7 / 9.7 | 12.6 / 12.0 / 11.6 | 9.3 / 9.1 / 8.9 |
+| Largest peer, MB | 32.3 / 32.1 / 31.7 | 32.9 / 32.0 / 32.2 | 25.8 / 25.2 / 25.2 |
+
+## Two earlier sets beside 2801a211
+
+[The figures](../docs/figures.md#1000-viewers-on-real-processes) have the third of three sets. With plenty of room, lag and loss have not changed, and a peer takes 3 MB more.
+
+In the first set, 7b36a5ea lost nothing in `totality`, with a lag p99 of 1.39 / 1.43 / 1.38 s. 2801a211 had 2.14 / 1.39 / 1.38 s, and its first run was overloaded.
+
+In the second, the virtual machine's host withheld 580 to 3,700 core-seconds from each pair of runs on seeds 1 and 2, and under 8 on seed 3. The lab called all runs of those two seeds overloaded, except the later commit's `crowd-lab` on seed 2.
+
+| | 2801a211 | 63bc465b |
+| --- | --- | --- |
+| `totality`: lost, % | 87 / 26 / 0 | 68 / 22 / 0 |
+| Its violations | 436 / 3 / 0 | 36 / 0 / 0 |
+| `crowd-lab`: no picture, % | 64 / 67 / 65 | 16 / 0.016 / 0 |
+| Its violations | 0 / 0 / 1 | 266 / 1 / 0 |
+
+So a crowd that stays short of processor time still collapses. Those violations were not traced. `crowd-lab` on seed 2 had one `lost-to-joiner` in the small picture both here and in the third set, with no overload.

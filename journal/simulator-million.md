@@ -79,3 +79,5 @@ So a flooded crowd of 80,000 kept only 16 of 32 cores busy. A million takes abou
 At 0b1b3777, `crowd --scale 5` played to its end, with a million viewers, of whom at most 321,035 had the full picture. 0.014% of the owed seconds were dark, and 0.147% in the worst 10 s. 64.0% were not at full quality. The first picture's p99 was 5.67 s, and the origin's control traffic peaked at 5.9 Mbps. It misses `lost_share <= 0.63`, and has 40 violations. It took 72 minutes beside other work, where the goal is 60, with 25 hours of processor time and 85 GB.
 
 The share that is not at full quality grows with the crowd: it is 63.6% at 200,000. The cause was not traced. [Smaller runs](small-room.md) show where room lies idle.
+
+A second run, at 63bc465b, got only 8 cores beside other work and was stopped after 93 of its 260 s. It had 451,000 viewers and no violation by then.
