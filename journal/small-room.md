@@ -137,6 +137,9 @@ Nothing was chosen on `crowd-small`. With both rules and no extra spare, seeds 2
 Seed 1 fell from 0.615 to 0.603 at 1251ba6c, with one `lost-to-joiner`. It had none at 63bc465b.
 At a7310e08, seeds 2 and 3 lost 0.626 and 0.610, with 5.28 and 5.31 s and no violation. The search and the counts had changed too by then.
 
+The whole of `crowd`, on which nothing was chosen, then lost 0.620 at 4218356f, with no violation and 0.727 of the room used. It met all its limits.
+The price beside 11609b08 is a first picture p99 of 5.68 s for 5.24, and 0.007% of seconds dark for 0.003%. A million had 5.67 s before these rules, so it may now miss the 6 s.
+
 A quarter of the room is still unused. Only open viewers can reach a symmetric NAT, and they are 1.6% of this crowd, so most of those slots can never be filled.
 
 ## Wrong guesses
