@@ -217,7 +217,7 @@ func TestAViewerDiscardsADamagedRecordOfWhatItPlayed(t *testing.T) {
 	t.Parallel()
 	viewer := startViewer(t, startOrigin(t).Link)
 	viewer.stop()
-	played := filepath.Join(viewer.data, "played-anybroadcast.json")
+	played := filepath.Join(viewer.data, "played-aey3jhv5mrdfzjae.json")
 	must(t, os.WriteFile(played, []byte("{damaged"), 0o600))
 	viewer.restart()
 	if _, err := os.Stat(played); err == nil {

@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 
 	"github.com/kardianos/service"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/archive"
 )
 
 // serviceSetup is what a system-wide service needs besides its entry with the service manager.
@@ -74,11 +76,11 @@ func linuxSetup(program, sudoUser, data string) serviceSetup {
 	}
 	// The folder may be a whole drive, so only umbra's own files in it change hands.
 	s.grant = append(s.grant, []string{"chown", s.account, data})
-	entries, _ := os.ReadDir(data)
-	for _, entry := range entries {
-		if keeperFile.MatchString(entry.Name()) {
-			s.grant = append(s.grant, []string{"chown", "-R", s.account, filepath.Join(data, entry.Name())})
-		}
+	if _, err := os.Stat(filepath.Join(data, archive.Folder)); err == nil {
+		s.grant = append(s.grant, []string{"chown", s.account, filepath.Join(data, archive.Folder)})
+	}
+	for _, name := range append(datadir.OwnFiles(data), archive.Contents(data)...) {
+		s.grant = append(s.grant, []string{"chown", "-R", s.account, filepath.Join(data, name)})
 	}
 	// These fail now, and not in a log, if the program or the folder lies where that user cannot reach it.
 	s.grant = append(s.grant,
@@ -86,9 +88,6 @@ func linuxSetup(program, sudoUser, data string) serviceSetup {
 		[]string{"runuser", "-u", s.account, "--", "touch", filepath.Join(data, "lock")})
 	return s
 }
-
-// keeperFile matches what a keeper puts in its data folder.
-var keeperFile = regexp.MustCompile(`^(lock|archive|peer\.key|(secrets|settings|traffic|ports|played-\w+|served-\w+|keepers-\w+)\.json(\.copy)?)$`)
 
 // localSetup is the setup on this computer. Undoing it needs no data folder.
 func localSetup(c *service.Config, data string) serviceSetup {

@@ -137,20 +137,6 @@ func Strays(dataDir string, broadcast ed25519.PublicKey) (files []string, _ erro
 	return files, errors.Join(err, ourErr, theirErr)
 }
 
-// Contents names, from the data folder, all that is in its archive. The archive's folder itself may be a drive, or a link
-// to one, and so must stay. What shows whose the archive is comes last.
-func Contents(dataDir string) (files []string) {
-	names, _ := folderIn(dataDir).ReadDir(".")
-	last := []string{"roster", "catalogue", ownerFile}
-	slices.SortStableFunc(names, func(a, b string) int { return slices.Index(last, a) - slices.Index(last, b) })
-	for _, name := range names {
-		if name != "lost+found" {
-			files = append(files, Folder+"/"+name)
-		}
-	}
-	return files
-}
-
 // Begin makes the empty archive of a new broadcast. It must come before the broadcast's key is saved,
 // since a key without an archive is taken for what is left of a lost disk.
 func Begin(dataDir string) error {

@@ -30,5 +30,6 @@ func TestAKeeperDeletesItsUnfinishedFilesAndNoneOfItsOwners(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(h.cfg.Dir, archive.Folder, name)); errors.Is(err, fs.ErrNotExist) == want {
 			t.Errorf("%s should stay: %v, but looking for it gave %v", name, want, err)
 		}
+		os.Remove(filepath.Join(h.cfg.Dir, archive.Folder, name)) // the swarm expects only the archive's own files at its end
 	}
 }

@@ -60,8 +60,16 @@ func (s seal) locked(change func() error) error {
 	return change()
 }
 
-func (s seal) check() (made, whole bool) {
+var sealFileName = fileNames(sealMark + `|-?\d+`)
+
+// files names the seal's own files. Any other in its folder is the owner's.
+func (s seal) files() ([]string, error) {
 	names, err := disk.Dir(s).ReadDir(".")
+	return slices.DeleteFunc(names, func(name string) bool { return !sealFileName.MatchString(name) }), err
+}
+
+func (s seal) check() (made, whole bool) {
+	names, err := s.files()
 	slices.Sort(names)
 	return err == nil && len(names) > 0, slices.Equal(names, []string{s.stamp(), sealMark})
 }
@@ -75,7 +83,7 @@ func (s seal) crack() error {
 	if err := os.Mkdir(string(s), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	names, err := disk.Dir(s).ReadDir(".")
+	names, err := s.files()
 	if !slices.Contains(names, sealMark) {
 		err = errors.Join(err, disk.WriteFile(disk.Dir(s), sealMark, nil))
 	}

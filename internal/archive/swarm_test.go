@@ -88,7 +88,10 @@ func (s *swarm) newHost(name string) *host {
 			s.events[e.Item] = e
 		},
 	}}
-	s.t.Cleanup(func() { h.stop() })
+	s.t.Cleanup(func() {
+		h.stop()
+		checkAllIsOwn(s.t, h.cfg.Dir)
+	})
 	return h
 }
 

@@ -120,6 +120,9 @@ func Open(opts Options, role Role, dir *datadir.Dir) (*Daemon, error) {
 }
 
 func (d *Daemon) open() (err error) {
+	if path := archive.FileInTheWay(d.Dir.Path); path != "" {
+		return datadir.NotOwnError(path)
+	}
 	if err = d.loadKey(); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 // A data folder belongs to one broadcast. This file refuses the folder of another, or moves that one's files out of the way.
 
 // HistoryFile has the samples of an origin's charts.
-const HistoryFile = "history.jsonl"
+const HistoryFile = datadir.HistoryFile
 
 // claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
 func (d *Daemon) claimForOrigin() error {

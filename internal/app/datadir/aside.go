@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -121,14 +120,4 @@ func (d *Dir) FinishTakingBack() error {
 		os.Remove(folder)
 	}
 	return nil
-}
-
-// Records names the files in the folder that begin as a record does.
-func (d *Dir) Records() (names []string) {
-	for _, name := range recordFiles(d.Path) {
-		if text, _ := readRecord(filepath.Join(d.Path, name)); bytes.HasPrefix(text, []byte(head)) {
-			names = append(names, name)
-		}
-	}
-	return names
 }

@@ -56,8 +56,16 @@ type Dir struct {
 	seed    []byte
 }
 
-// Open creates the folder if need be, and locks it.
+// Open creates the folder of an origin or a peer if need be, and locks it. It fails with NotOwnError if a record would overwrite a file of the owner's.
 func Open(path string) (*Dir, error) {
+	if err := checkNamesAreFree(path); err != nil {
+		return nil, err
+	}
+	return Lock(path)
+}
+
+// Lock is Open for a process that keeps no records in the folder.
+func Lock(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
@@ -243,26 +251,6 @@ func CheckRecords(folder string, damaged func(file string, err error)) {
 		}
 		if err != nil {
 			damaged(name, err)
-		}
-	}
-}
-
-// recordFiles lists the files that are named as records are.
-func recordFiles(folder string) (names []string) {
-	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
-		if slices.Contains([]string{".json", ".key", mirrorSuffix}, filepath.Ext(entry.Name())) {
-			names = append(names, entry.Name())
-		}
-	}
-	return names
-}
-
-// DiscardDamaged deletes the damaged ones among some records that the process can do without, and may never write again.
-func (d *Dir) DiscardDamaged(pattern string) {
-	for _, name := range recordFiles(d.Path) {
-		if matches, _ := filepath.Match(pattern, name); matches && errors.Is(d.Load(name, new(any)), ErrDamaged) {
-			os.Remove(filepath.Join(d.Path, name))
 		}
 	}
 }

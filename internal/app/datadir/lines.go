@@ -11,6 +11,9 @@ import (
 // EventFile has the figures of an origin's whole event. It only grows, by one record a line.
 const EventFile = "event.jsonl"
 
+// HistoryFile has the samples of an origin's charts.
+const HistoryFile = "history.jsonl"
+
 // AppendLines adds records to a file, each on a line with a version and a checksum of its own.
 // It returns once they would survive a power cut. After an error some of them may be there.
 func AppendLines[Record any](d *Dir, name string, records []Record) error {

@@ -99,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.lacksSource() {
 		return fmt.Errorf("nothing has been recorded in %s: give --data the folder that the recording used", cfg.Data)
 	}
-	dir, err := datadir.Open(cfg.Data)
+	dir, err := datadir.Lock(cfg.Data)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,6 @@ func (v *viewer) rememberKeepers(file string) error {
 	} else if err != nil {
 		return err
 	}
-	v.Dir.DiscardDamaged("keepers-*.json") // with the origin off, there may be no news to replace it with
 	v.keeper.NoteKeepers(saved)
 
 	v.Go(func(ctx context.Context) error {

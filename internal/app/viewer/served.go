@@ -16,7 +16,6 @@ const saveServedEvery = time.Second
 func (v *viewer) rememberServed(file string) {
 	served := v.keeper.Served()
 	var record client.ServedRecord
-	v.Dir.DiscardDamaged(file)
 	err := v.Dir.Load(file, &record)
 	if err == nil {
 		err = served.Restore(identity.Key(v.cfg.Link.Key), record)

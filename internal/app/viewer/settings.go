@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,7 +59,7 @@ func (v *viewer) loadSettings() error {
 	s := &v.settings
 	needsSave, err := v.Dir.LoadMirrored(settingsFile, &s.saved)
 	if errors.Is(err, datadir.ErrDamaged) {
-		s.saved = replaceLostSettings(v.cfg, folderBytes(filepath.Join(v.Dir.Path, archive.Folder)))
+		s.saved = replaceLostSettings(v.cfg, archive.Bytes(v.Dir.Path))
 	} else if err != nil {
 		return err
 	}
@@ -87,19 +85,6 @@ func (v *viewer) loadSettings() error {
 		return nil
 	})
 	return nil
-}
-
-// folderBytes adds up the sizes of the files below a folder, as far as they can be read.
-func folderBytes(folder string) (total int64) {
-	filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
-				total += info.Size()
-			}
-		}
-		return nil
-	})
-	return total
 }
 
 func (v *viewer) warnOfLostSettings() {

@@ -109,7 +109,6 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	var last played
-	dir.DiscardDamaged("played-*.json")
 	mark, err := dir.Mark("played-"+name+".json", &last)
 	if err != nil {
 		return err
@@ -120,6 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := v.rememberKeepers("keepers-" + name + ".json"); err != nil {
 		return err
 	}
+	dir.DiscardDamaged() // with the origin off, there may be no news to replace them with
 	v.rememberServed("served-" + name + ".json")
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()

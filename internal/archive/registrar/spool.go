@@ -95,7 +95,7 @@ func openSpool(fsys *writeback.FS) (*spool, error) {
 	for _, file := range files {
 		if name, isMark := strings.CutSuffix(file, markSuffix); isMark {
 			s.marked[name] = true
-		} else {
+		} else if _, _, own := catalogue.ParseChunkName(chunkName(file)); own {
 			s.enqueue(file)
 		}
 	}
