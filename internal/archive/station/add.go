@@ -85,17 +85,16 @@ type AddEvent struct {
 // adder is the state of one job.
 type adder struct {
 	AddJob
-	env          task.Env
-	link         invite.Link
-	depositor    *upload.Depositor
-	receipt      *ReceiptWriter
-	placed       *placed
-	buf          []byte                    // for reading files, which one task does at a time
-	originRun    catalogue.RunID           // zero if the origin did not answer
-	waitingFiles []file                    // what the last scan left to add
-	activity     map[fileLocation]activity // of those, and of the files that were added lately
-	pacer        *upload.Pacer
-	records      catalogue.Records
+	env       task.Env
+	link      invite.Link
+	depositor *upload.Depositor
+	receipt   *ReceiptWriter
+	placed    *placed
+	buf       []byte                    // for reading files, which one task does at a time
+	originRun catalogue.RunID           // zero if the origin did not answer
+	activity  map[fileLocation]activity // of the files that are left to add, and of those that were added lately
+	pacer     *upload.Pacer
+	records   catalogue.Records
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
@@ -110,12 +109,12 @@ type adder struct {
 	unread       int                         // files that a watch has yet to compare with the receipt
 	withdrawn    map[version]bool            // as the origin said when this job added them
 	reported     map[version]bool
-	left         map[file]time.Time // files to add, and when each was first seen as it is
+	left         map[file]sighting // files to add
 	failed       map[file]time.Time
 	rereads      map[file]int
 	troubles     map[fileLocation]string // the last event of each file that had one
 	met          map[fileLocation]bool   // the files in troubles that the current scan has seen
-	vanished     []file                  // files that went before they were archived
+	vanished     []sighting              // files that went before they were archived
 	files, bytes int64
 	waited       time.Time
 }
@@ -142,7 +141,7 @@ func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEv
 	s := &adder{
 		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
-		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
+		left: map[file]sighting{}, failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}
 	for _, e := range receipt.Entries {
 		if e.Telescope == job.Telescope {
@@ -192,7 +191,7 @@ func (s *adder) passes(ctx context.Context) error {
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
-			endLookout := s.lookOut(ctx, files, quiet, pause)
+			endLookout := s.lookOut(ctx, files, pause)
 			complete, err := s.pass(ctx, quiet)
 			endLookout()
 			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err) && !errors.Is(err, rpc.ErrRefusedForNow)) {
@@ -270,6 +269,7 @@ func (s *adder) report(f file) {
 	delete(s.left, f)
 	delete(s.failed, f)
 	delete(s.rereads, f)
+	s.forgetVanished(f)
 	delete(s.troubles, f.source())
 	s.files, s.bytes = s.files+1, s.bytes+f.size
 	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Time: new(time.Unix(0, s.read[f].time).UTC())}

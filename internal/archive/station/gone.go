@@ -6,63 +6,82 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"umbra/internal/base/task"
 )
 
-var errGone = errors.New("it disappeared before it was archived")
+var (
+	errGone     = errors.New("it disappeared before it was archived")
+	errReplaced = errors.New("another file took its place before it was archived")
+)
 
-// sameAs reports whether two states are of one file, perhaps renamed or grown. An inode alone does
-// not show that, because the next new file is given that of one which has just been deleted.
-func (f file) sameAs(earlier file) bool {
-	if f.change.born != 0 && earlier.change.born != 0 {
-		return f.change.inode == earlier.change.inode && f.change.born == earlier.change.born && f.size >= earlier.size
-	}
-	return f.change.inode == earlier.change.inode && f.size == earlier.size && f.time == earlier.time
-}
-
-// reportGone reports each file that was waiting to be added, and that a scan no
-// longer finds under any name.
+// reportGone finds in a scan what has become of each file that waits to be added, and reports those that have gone.
+// Every scan ends with it, so a file stops waiting only when it is archived or reported.
 func (s *adder) reportGone(found []file) {
-	for _, f := range goneAmong(s.waitingFiles, found) {
-		if since, left := s.left[f]; left {
-			s.noteGone(f, since)
-		}
-	}
-}
-
-// goneAmong returns the files that a scan has not found under any name.
-func goneAmong(files, found []file) (gone []file) {
-	if len(files) == 0 {
-		return nil
-	}
-	sources, byInode := map[fileLocation]bool{}, map[uint64][]file{}
-	for _, f := range found {
-		if sources[f.source()] = true; f.change.inode != 0 {
-			byInode[f.change.inode] = append(byInode[f.change.inode], f)
-		}
-	}
-	for _, f := range files {
-		renamed := slices.ContainsFunc(byInode[f.change.inode], func(other file) bool { return other.sameAs(f) })
-		if !renamed && !sources[f.source()] {
-			gone = append(gone, f)
-		}
-	}
-	return gone
-}
-
-// noteGone reports a file that had been seen as it was since some time.
-func (s *adder) noteGone(f file, since time.Time) {
-	if s.Watch && s.env.Since(since) < watchQuiet {
-		s.trouble(f.source(), "skipped", errGone) // a capture program's temporary file
+	s.mu.Lock()
+	waiting, vanished := maps.Clone(s.left), slices.Clone(s.vanished)
+	s.mu.Unlock()
+	if len(waiting)+len(vanished) == 0 {
 		return
 	}
+	all, now := indexScan(found), s.env.Now()
+	maps.DeleteFunc(waiting, func(f file, _ sighting) bool { return all.at[f.source()] == f })
+	for _, w := range slices.SortedFunc(maps.Values(waiting), func(a, b sighting) int { return strings.Compare(a.path, b.path) }) {
+		successor, taken := all.at[w.source()]
+		if f, same := all.find(w); same {
+			s.follow(w, sight(f, w.first, now))
+		} else if !taken {
+			s.noteGone(w, errGone)
+		} else if successor.isOtherThan(w.file) || now.Sub(w.since) >= watchQuiet || successor.size < w.size && now.Sub(w.first) >= watchQuiet {
+			s.noteGone(w, errReplaced)
+		} else {
+			s.follow(w, sight(successor, now, now)) // its program is still at work on it
+		}
+	}
+	for _, w := range vanished {
+		_, back := all.find(w)
+		if w.size == unknownSize {
+			_, err := os.Lstat(w.path)
+			back = err == nil
+		}
+		if back {
+			s.mu.Lock()
+			s.forgetVanished(w.file)
+			s.mu.Unlock()
+		}
+	}
+}
+
+// follow puts a file's new state in place of the earlier, unless a pass has dealt with that meanwhile.
+func (s *adder) follow(earlier, now sighting) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.vanished = append(s.vanished, f)
-	delete(s.left, f)
-	s.emit(AddEvent{Event: "failed", Item: s.item(f.name), Error: errGone.Error()})
+	if _, waits := s.left[earlier.file]; waits {
+		delete(s.left, earlier.file)
+		s.left[now.file] = now
+	}
+}
+
+// noteGone reports a file that will never be archived, unless a pass has dealt with it meanwhile.
+func (s *adder) noteGone(w sighting, why error) {
+	temporary := s.Watch && s.env.Since(w.first) < watchQuiet // as capture programs make them
+	s.mu.Lock()
+	_, waits := s.left[w.file]
+	if delete(s.left, w.file); waits && !temporary {
+		s.vanished = append(s.vanished, w)
+		s.emit(AddEvent{Event: "failed", Item: s.item(w.name), Error: why.Error()})
+	}
+	s.mu.Unlock()
+	if waits && temporary {
+		s.trouble(w.source(), "skipped", why)
+	}
+}
+
+// forgetVanished is for a file that is back, or was archived after all. The caller holds mu.
+func (s *adder) forgetVanished(f file) {
+	s.vanished = slices.DeleteFunc(s.vanished, func(w sighting) bool { return w.file == f })
 }
 
 // forgetAllBut forgets the troubles that the last scan did not meet again, so that a long watch does not grow
@@ -71,7 +90,7 @@ func (s *adder) forgetAllBut(files []file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer clear(s.met)
-	if len(s.failed)+len(s.rereads)+len(s.troubles)+len(s.vanished) == 0 {
+	if len(s.failed)+len(s.rereads)+len(s.troubles) == 0 {
 		return
 	}
 	found, failedAs := map[fileLocation]file{}, map[fileLocation]file{}
@@ -92,17 +111,9 @@ func (s *adder) forgetAllBut(files []file) {
 			if !known { // a folder, or a file that the scan itself refused
 				f = file{name: at.name, path: at.path, size: unknownSize}
 			}
-			s.vanished = append(s.vanished, f)
+			s.vanished = append(s.vanished, sighting{file: f})
 		}
 	}
-	s.vanished = slices.DeleteFunc(s.vanished, func(f file) bool {
-		if f.size == unknownSize {
-			_, err := os.Lstat(f.path)
-			return err == nil
-		}
-		now, back := found[f.source()]
-		return back && (now.sameAs(f) || now.size == f.size && now.time == f.time) // a share may number its inodes anew
-	})
 }
 
 const unknownSize = -1
@@ -127,11 +138,11 @@ func (s *adder) lookOnceMore(ctx context.Context) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	left := map[file]time.Time{}
+	left := map[file]sighting{}
 	for _, f := range files {
 		v, read := s.read[f]
 		if _, was := s.left[f]; was || !read || !s.reported[v] && s.troubles[f.source()] != "skipped" {
-			left[f] = s.env.Now()
+			left[f] = sighting{file: f}
 		}
 	}
 	s.left, s.unread = left, 0

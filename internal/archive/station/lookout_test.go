@@ -27,7 +27,7 @@ func outcomeAroundAPass(t *testing.T, comes, goes time.Duration) (outcome string
 			s.reportGone(files)
 			s.forgetAllBut(files)
 			if quiet, _ := s.sort(files); len(quiet) > 0 && !passed {
-				end := s.lookOut(t.Context(), files, quiet, rescan)
+				end := s.lookOut(t.Context(), files, rescan)
 				time.Sleep(30 * time.Second)
 				end()
 				passed = true

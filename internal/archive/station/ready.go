@@ -1,7 +1,6 @@
 package station
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -47,19 +46,20 @@ type activity struct {
 // Files that share a name are added one pass after another, in the order given.
 func (s *adder) sort(files []file) (quiet []file, busy []error) {
 	now := s.env.Now()
-	left, taken, seen := make(map[file]time.Time), map[string]bool{}, map[fileLocation]activity{}
+	left, taken, seen := map[file]sighting{}, map[string]bool{}, map[fileLocation]activity{}
 	for at, a := range s.activity {
 		if now.Sub(a.since) < longestQuiet { // it may have been added, and yet grow again
 			seen[at] = a
 		}
 	}
 	for _, f := range files {
+		w := s.await(f)
 		a, met := s.activity[f.source()]
 		if met && f.size > a.size {
 			a.pause = max(a.pause, now.Sub(a.since))
 		}
 		if a.file != f {
-			a.file, a.since, a.changed = f, cmp.Or(s.left[f], now), met // the lookout may have seen it first
+			a.file, a.since, a.changed = f, w.since, met // the lookout may have seen it first
 		}
 		reason := s.whyWait(&a, now)
 		seen[f.source()] = a
@@ -72,11 +72,11 @@ func (s *adder) sort(files []file) (quiet []file, busy []error) {
 		case !taken[f.name]:
 			quiet = append(quiet, f)
 		}
-		left[f], taken[f.name] = a.since, true
+		left[f], taken[f.name] = w, true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.left, s.waitingFiles, s.activity = left, files, seen
+	s.left, s.activity = left, seen
 	return quiet, busy
 }
 

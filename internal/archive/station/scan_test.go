@@ -11,7 +11,7 @@ import (
 
 func TestAnEditThatKeepsSizeAndTimeIsNoticedAndWaitedFor(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "frame")
-	s := &adder{AddJob: AddJob{Paths: []string{path}}}
+	s := newAdder(t.Context(), AddJob{Paths: []string{path}}, new(Receipt), nil)
 	write := func(content string) []file {
 		os.WriteFile(path, []byte(content), 0o600)
 		os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000, 0))
