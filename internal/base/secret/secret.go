@@ -5,60 +5,66 @@ package secret
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
-// searchedBytes at the start of a file are searched. Every file in which umbra stores a secret is
-// shorter, and a log has its secrets in its first lines.
-const searchedBytes = 16 << 10
+const (
+	// gets stands between a name and its value in a command, a script, a file of settings or JSON.
+	gets = `["']?(?:\s*[=:]|\s)[\s\\]*["']?`
+	// generated is a pass, or a stream key or token that umbra has made.
+	generated = `[0-9a-f]{32}\b`
+	// anySecret also matches one that the operator has chosen. Words such as KEY and $TOKEN stand for a secret, and do not match.
+	anySecret = `[\w.~-]{10}`
+)
 
-// Each pattern begins with plain text, which makes the search of a frame cheap.
+// The patterns are for text in lower case. Each begins with plain text, which makes the search of a frame cheap.
 var kinds = []struct {
-	what    string
-	pattern *regexp.Regexp
+	what     Found
+	patterns []*regexp.Regexp
 }{
-	{"a private key of umbra's", regexp.MustCompile(`"seed"\s*:\s*"[A-Za-z0-9+/\\]{43,}=`)},
-	{"a station's key", regexp.MustCompile(`"umbra_station"\s*:`)},
-	{"a key or password of umbra's", regexp.MustCompile(`"secret"\s*:\s*"(?:[A-Z2-7]{26}|[A-Za-z0-9+/]{43}=)"`)},
-	{"the pass for a broadcast's servers", regexp.MustCompile(`pass ?= ?[0-9a-f]{32}\b`)},
-	{"an origin's stream key", regexp.MustCompile(`"stream_key"\s*:\s*"[^"]`)},
-	{"an origin's stream key", regexp.MustCompile(`"rtmp_url"\s*:\s*"[^"]`)},
-	{"an origin's stream key", regexp.MustCompile(`"srt_url"\s*:\s*"[^"]`)},
-	{"a token for umbra's controls", regexp.MustCompile(`"record"\s*:\s*\{\s*"token"\s*:`)},
-	{"a token for umbra's controls", regexp.MustCompile(`"event":"ready".*"token":"[^"]`)},
-	{"a token for umbra's controls", regexp.MustCompile(`/#token=[\w.~-]{10}`)},
+	{"a private key of umbra's", compile(`"seed"\s*:\s*"[a-z0-9+/\\]{43,}=`)},
+	{"a station's key", compile(`"umbra_station"\s*:`)},
+	{"a key or password of umbra's", compile(`"secret"\s*:\s*"(?:[a-z2-7]{26}|[a-z0-9+/]{43}=)"`)},
+	{"the pass for a broadcast's servers", compile(`pass` + gets + generated)},
+	{"an origin's stream key", compile(`"stream_key"\s*:\s*"[^"]`, `"rtmp_url"\s*:\s*"[^"]`, `"srt_url"\s*:\s*"[^"]`,
+		`rtmp://[^\s/]+/live/`+anySecret, `srt://\S*passphrase=`+anySecret, `--key`+gets+anySecret, `umbra_stream_key`+gets+anySecret,
+		`key`+gets+generated, `passphrase`+gets+generated)},
+	{"a token for umbra's controls", compile(`"record"\s*:\s*\{\s*"token"\s*:`, `"event":"ready".*"token":"[^"]`,
+		`/#token=`+anySecret, `authorization`+gets+`bearer\s+`+anySecret, `token`+gets+generated)},
+}
+
+func compile(patterns ...string) (all []*regexp.Regexp) {
+	for _, pattern := range patterns {
+		all = append(all, regexp.MustCompile(pattern))
+	}
+	return all
+}
+
+// kindIn returns the kind of secret that a text holds, or "".
+func kindIn(text []byte) Found {
+	lower := make([]byte, len(text)) // bytes.ToLower would decode a frame's pixels as UTF-8
+	for i, c := range text {
+		if lower[i] = c; 'A' <= c && c <= 'Z' {
+			lower[i] += 'a' - 'A'
+		}
+	}
+	for _, kind := range kinds {
+		for _, pattern := range kind.patterns {
+			if pattern.Match(lower) {
+				return kind.what
+			}
+		}
+	}
+	return ""
 }
 
 // Found is the error for a file that holds a secret. Its text says which kind.
 type Found string
 
 func (f Found) Error() string { return "it holds " + string(f) }
-
-// CheckFile fails with Found if a file holds a secret, and with the cause if it cannot be read.
-func CheckFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	start, err := io.ReadAll(transform.NewReader(io.LimitReader(file, searchedBytes), unicode.BOMOverride(transform.Nop)))
-	if err != nil {
-		return err
-	}
-	for _, kind := range kinds {
-		if kind.pattern.Match(start) {
-			return Found(kind.what)
-		}
-	}
-	return nil
-}
 
 // CheckFolder fails, naming the file, if a folder or one below it has a secret. It passes
 // over what it cannot read, since the same user cannot publish that either.
