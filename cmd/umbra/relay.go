@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ func newRelayCommand() *cobra.Command {
 		}
 		if len(args) == 0 && config.path != "" {
 			if config.link == "" {
-				return fmt.Errorf("which broadcast? Put its link into %s, as: link = umbra://KEY@HOST:PORT", config.path)
+				return fmt.Errorf("which broadcast? Put its link into %s, as: link = umbra://KEY@HOST:PORT", filepath.Base(config.path)) // a service is given only a copy
 			}
 			args = []string{config.link}
 		}

@@ -58,11 +58,12 @@ func TestThePackageHasAServiceWithItsPortsAndLimits(t *testing.T) {
 	writePackage(t, []byte("program"))
 	said := shell(t, `dpkg-deb --field umbra.deb; dpkg-deb --contents umbra.deb; dpkg-deb --raw-extract umbra.deb root; cd root
 		md5sum --check DEBIAN/md5sums; for script in DEBIAN/p*; do test -x $script; sh -n $script; done
-		cat .$(cat DEBIAN/conffiles) usr/lib/sysctl.d/$(grep -o '[^ ]*relay.conf ||' DEBIAN/postinst | cut -d' ' -f1) usr/lib/systemd/system/umbra-relay.service`)
+		cat .$(cat DEBIAN/conffiles) usr/lib/sysctl.d/$(grep -o '[^ ]*relay.conf ||' DEBIAN/postinst | cut -d' ' -f1) usr/lib/modules-load.d/*.conf usr/lib/systemd/system/umbra-relay.service`)
 	for _, line := range []string{
 		`Version: 1\.2\.3~rc1`, `Architecture: ` + runtime.GOARCH,
 		`drwxr-xr-x 0/0 .* \./usr/bin/\n-rwxr-xr-x 0/0 +7 .* \./usr/bin/umbra`, `usr/share/doc/umbra/copyright: OK`, `usr/share/umbra/relay.conf: OK`,
 		`ports=7400/udp\|7400/tcp`, `net.core.rmem_max = 16777216`, `LimitNOFILE=65536`, `DynamicUser=yes`, `Restart=on-failure`,
+		`nf_conntrack`, `AmbientCapabilities=CAP_NET_BIND_SERVICE`, `CapabilityBoundingSet=CAP_NET_BIND_SERVICE`,
 	} {
 		if !regexp.MustCompile(`(?m)^` + line + `$`).MatchString(said) {
 			t.Errorf("no line is %s in:\n%s", line, said)
