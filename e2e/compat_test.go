@@ -197,6 +197,32 @@ func TestDataOfTheFourthReleaseOpensWhole(t *testing.T) {
 	r.keepsDecisions(r.opensWhole())
 }
 
+// This release added senders, the records of runs, closings, the event's figures and the list of servers.
+func TestDataOfTheFifthReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	t.Run("an open archive", func(t *testing.T) {
+		r := unpackRelease(t, "release-5", 9440)
+		r.keepsDecisions(r.opensWhole())
+	})
+	t.Run("a closed archive", func(t *testing.T) {
+		r := unpackRelease(t, "release-5", 9440)
+		r.dir = r.path("closed")
+		for _, name := range []string{"keeper1", "keeper2", "keeper3"} {
+			archiveCommand(t, 0, "verify", "--data", r.path(name))
+			r.start(name, "keep", r.identity("origin").Link, "--keep", "1GB")
+		}
+		link := r.said("archive-link")
+		r.serves(link, storedItems(t, []byte(r.said("ls.json"))))
+		r.exportsTheShow(link)
+		if out, err := umbra(t, "archive", "ls", link, "--json").CombinedOutput(); err != nil || !bytes.Contains(out, []byte(`"closed":true`)) {
+			t.Errorf("the list is no longer closed: %v: %s", err, out)
+		}
+		r.start("origin", "origin", "--rtmp", "off")
+		archiveCommand(t, 1, "add", "--station", r.path("east.station"), r.path("said/pictures"))
+	})
+}
+
 // keepsDecisions checks what the operator and a keeper's owner had decided.
 func (r release) keepsDecisions(origin *node, keepers []*node) {
 	t, link := r.t, r.said("archive-link")
