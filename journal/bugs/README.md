@@ -6,7 +6,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` costs a live feed frames if its keyframes almost fill the modem's queue](add-beside-large-keyframes.md)
 - [`add` stood idle for minutes while it replaced a holder](add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](add-inode-reuse.md)
+- [`add` published settings and scripts with the pass, the stream key or the token](add-publishes-scripts.md)
 - [`add` published keys and tokens](add-publishes-secrets.md)
+- [`add` published a sender's log with the stream key](add-publishes-senders-log.md)
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)
@@ -102,6 +104,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's sequence went back after a restart with the clock set back](gateway-sequence-falls.md)
 - [A gateway's players skipped to the next keyframe at a takeover](gateway-skips-at-takeover.md)
 - [Gateways disagree after a split in which an origin restarted](gateways-disagree-after-split.md)
+- [A keeper with damaged settings and a linked archive deleted its shelves](linked-archive-measured-empty.md)
+- [The next broadcast moved the owner's photos off the archive's drive](owners-files-set-aside.md)
+- [A keeper's first start deleted or overwrote its owner's JSON files](owners-json-deleted.md)
+- [The packaged relay could not take port 443](package-cannot-take-443.md)
+- [The package's limit on tracked connections was not set after a boot](package-limit-lost-at-boot.md)
 - [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
 - [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
@@ -350,8 +357,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch missed a frame that came and went while it was adding others](watch-blind-during-a-pass.md)
 - [`add --watch` ended when the origin restarted and keepers were late](watch-dies-at-origin-restart.md)
 - [A watch exited with 1 after a chmod or a hard link](watch-fails-after-chmod.md)
+- [`add --watch` called renamed frames on an exFAT card failed](watch-fails-renamed-on-card.md)
 - [A watch took a scratch file for a frame, and a frame for a scratch file](watch-misjudges-files-around-a-pass.md)
+- [`add --watch` exited with 0 though frames had been replaced before they were archived](watch-misses-replaced-frames.md)
 - [A watch failed because its folder was away for a moment](watch-share-away.md)
+- [`add --watch` took a long capture for a temporary file](watch-skips-long-capture.md)
 - [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
