@@ -113,7 +113,7 @@ files. An edition cannot be changed, and its files can no longer be withdrawn.`,
 
 func newArchiveClose() *cobra.Command {
 	var flags curateFlags
-	var lastOrigin bool
+	var lastOrigin, giveUp bool
 	cmd := &cobra.Command{
 		Use:   "close --data DIR",
 		Short: "Declare the archive complete, permanently, so that mirrors can sync with the origin off",
@@ -122,10 +122,11 @@ func newArchiveClose() *cobra.Command {
 Until then only a running origin can confirm that a list has everything. Afterwards
 nothing can be added, withdrawn, marked or published, and no further show is archived.
 It cannot be undone, so run it last, before you switch the origin off for good.
-All but two of the keepers' hosts must answer, so that no other origin can miss it.`,
+All but two of the keepers' hosts must answer, so that no other origin can miss it.
+Each sender, each station that was adding and the other origin must have said that it is done.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := flags.curate(cmd, archive.Curation{Close: true, LastOrigin: lastOrigin}, nil)
+			err := flags.curate(cmd, archive.Curation{Close: true, LastOrigin: lastOrigin, GiveUp: giveUp}, nil)
 			if err == nil {
 				flags.print(cmd, map[string]string{"event": "closed"}, "The archive is closed, and at least three hosts know it. The origin can be switched off.")
 			}
@@ -133,6 +134,7 @@ All but two of the keepers' hosts must answer, so that no other origin can miss 
 		},
 	}
 	flags.add(cmd)
+	cmd.Flags().BoolVar(&giveUp, "give-up", false, "close without what senders, stations and the other origin still hold, which is then never archived")
 	cmd.Flags().BoolVar(&lastOrigin, "last-origin", false, "need only three hosts, because no backup origin and no older copy of DIR will ever run")
 	return cmd
 }

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +34,11 @@ import (
 // stored in the data folder beside the origin's key.
 const (
 	adminFile = "desk.json"
+	// jobVersion goes in front of the secret. Change it whenever a field of adminJob is added or changes its meaning, because gob
+	// drops the fields that it does not know. Releases without a version see a wrong secret, so they do nothing either.
+	jobVersion = "job-2 "
+	// versionHeader is in every reply of an origin that has a jobVersion.
+	versionHeader = "Umbra-Job-Version"
 	// maxJobBytes leaves room for a watch that resumes after a million files.
 	maxJobBytes = 256 << 20
 	// maxJobs is also the most connections, as each carries one job. More wait.
@@ -87,7 +93,7 @@ func listenOnLastPort(fsys disk.FS) (net.Listener, error) {
 // admits accepts this run's secret, and the last run's for as long as the disk has not taken the new one.
 func (a adminAddress) admits(fsys disk.FS, request *http.Request) bool {
 	matches := func(secret string) bool {
-		return secret != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(secret)) == 1
+		return secret != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(jobVersion+secret)) == 1
 	}
 	if matches(a.Secret) {
 		return true
@@ -112,6 +118,12 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 	var jobs sync.RWMutex // held for reading by each job
 	defer jobs.Lock()
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set(versionHeader, jobVersion)
+		if given := request.Header.Get("Authorization"); given != "" && !strings.HasPrefix(given, jobVersion) {
+			io.Copy(io.Discard, http.MaxBytesReader(w, request.Body, maxJobBytes))
+			json.NewEncoder(w).Encode(adminLine{End: true, Failure: errOtherRelease.Error()})
+			return
+		}
 		var job adminJob
 		if !address.admits(o.cfg.Disk, request) ||
 			gob.NewDecoder(http.MaxBytesReader(w, request.Body, maxJobBytes)).Decode(&job) != nil || !jobs.TryRLock() {
@@ -161,7 +173,8 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 var ErrNoOrigin = errors.New("no origin runs")
 
 var (
-	errInterrupted = errors.New("interrupted: run the same command again to go on")
+	errOtherRelease = errors.New("nothing was done, because the running origin is another release of umbra than this command: restart the origin with this program, or give the command with the origin's")
+	errInterrupted  = errors.New("interrupted: run the same command again to go on")
 	// The origin does the watching, so nothing saw the files that came and went while it was away.
 	errWatchHadGap = errors.New("the origin was away during the watch: the files that are there now are archived, but any that were removed meanwhile may not be")
 )
@@ -235,7 +248,7 @@ func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown erro
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", address.Secret)
+	request.Header.Set("Authorization", jobVersion+address.Secret)
 	dialled, err := new(net.Dialer).DialContext(ctx, "tcp", address.Addr)
 	if err != nil {
 		return errDown
@@ -246,6 +259,9 @@ func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown erro
 	defer context.AfterFunc(ctx, func() { conn.CloseWrite(); conn.SetReadDeadline(time.Now().Add(stopPatience)) })()
 	request.Write(conn) // if it fails, so does the reading
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err == nil && response.StatusCode == http.StatusForbidden && response.Header.Get(versionHeader) == "" {
+		return errOtherRelease
+	}
 	if err != nil || response.StatusCode != http.StatusOK { // the secret may be the last run's, read just before this run replaced it
 		return errDown
 	}

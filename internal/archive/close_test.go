@@ -5,12 +5,17 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
+	"umbra/internal/tree/decision"
 )
 
 func TestAnArchiveIsNotClosedWhileTheOtherOriginMayHaveThreeKeepers(t *testing.T) {
@@ -77,4 +82,64 @@ func TestAKeeperOfAClosedArchiveAcknowledgesNothingToAnOriginThatMissedIt(t *tes
 	if after := countAcks(); before != 3 || after != 0 {
 		t.Errorf("%d keepers acknowledge a shelf before the closing, and %d after it", before, after)
 	}
+	restartAll(append(s.keepers, s.origin)...)
+	s.awaitKeepers(3)
+	if acks, closed := countAcks(), s.origin.origin.Status().Origin.Closed; acks != 0 || !closed {
+		t.Errorf("after a restart, %d keepers acknowledge it, and the origin says closed: %v", acks, closed)
+	}
+}
+
+func TestAKeeperThatCannotSaveTheClosingDoesNotCount(t *testing.T) {
+	s := newSwarm(t, 2)
+	var full atomic.Bool
+	s.addKeeper(watched(func(name string, flag int) error {
+		if full.Load() && strings.HasPrefix(name, "checkpoints") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s.awaitKeepers(3)
+	s.addFrame(1000)
+	full.Store(true)
+	if err := s.closeArchive(); !strings.Contains(fmt.Sprint(err), "written the closing") {
+		t.Fatalf("closing gave %v", err)
+	}
+	full.Store(false)
+	must(t, s.closeArchive())
+}
+
+func TestAClosedArchiveRecordsNothingButSecrets(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	must(t, s.closeArchive())
+	mark, err := catalogue.Moment{Name: "Second contact", Time: time.Now()}.Decision()
+	must(t, err)
+	title, err := catalogue.Setting{Key: "title", Value: "Later"}.Decision()
+	must(t, err)
+	secret, err := catalogue.Setting{Key: string(decision.KeyOf(decision.SecretKind, "a")), Value: "sealed"}.Decision()
+	must(t, err)
+	must(t, s.origin.origin.Record(mark, title, secret))
+	s.await("the origin has dealt with them", func() bool { return !s.origin.origin.Recording() })
+	if log, _ := s.origin.origin.DecisionLog(); len(log.Marks) > 0 || len(log.Settings) != 1 || log.Settings[0].Value != "sealed" {
+		t.Errorf("the log has %+v", log)
+	}
+}
+
+func TestACopyOfTheSpoolDoesNotWaitWithWhatTheClosedArchiveHas(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.awaitAdmin(s.origin)
+	item := s.show(1, noise(1000), nil)
+	waiting := func() int64 { return s.origin.origin.Status().Origin.ChunksWaiting }
+	s.await("it waits", func() bool { return waiting() == 1 })
+	old := s.stopAndCopyOrigin()
+	s.origin.start()
+	s.addThreeKeepers()
+	s.archived(item)
+	s.vouch()
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+	s.origin.stop()
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.await("the copy knows that it is closed", func() bool { return s.origin.origin.Status().Origin.Closed })
+	s.await("nothing waits", func() bool { return waiting() == 0 })
 }

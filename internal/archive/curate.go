@@ -21,14 +21,14 @@ import (
 // Curation is one decision of the operator about what the archive shows. Exactly one of its last five fields is set.
 type Curation struct {
 	// Filters pick the files to withdraw, restore or publish.
-	Filters           []catalogue.Filter
-	At, Within        string // narrow each filter, as in Filter.Around
-	NeedsChunks       bool   // an edition must have some of the show
-	LastOrigin        bool   // as for Registrar.Close
-	Withdraw, Restore bool
-	Close             bool
-	Publish           *edition.About
-	Mark              *catalogue.Moment
+	Filters            []catalogue.Filter
+	At, Within         string // narrow each filter, as in Filter.Around
+	NeedsChunks        bool   // an edition must have some of the show
+	LastOrigin, GiveUp bool   // as in registrar.Closing
+	Withdraw, Restore  bool
+	Close              bool
+	Publish            *edition.About
+	Mark               *catalogue.Moment
 }
 
 // CurateAtOrigin has the origin that runs on a data folder sign a decision.
@@ -50,7 +50,7 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}
 	switch {
 	case job.Close:
-		return r.Close(ctx, job.LastOrigin)
+		return r.Close(ctx, registrar.Closing{LastOrigin: job.LastOrigin, GiveUp: job.GiveUp})
 	case r.Closed():
 		return registrar.ErrClosed
 	case job.Mark != nil:
@@ -61,8 +61,10 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 		return c.decide(ctx, decision)
 	case job.Publish != nil:
 		return c.publish(ctx, o.cfg)
+	case job.Withdraw || job.Restore:
+		return c.withdraw(ctx)
 	}
-	return c.withdraw(ctx)
+	return errOtherRelease
 }
 
 func (c curator) decide(ctx context.Context, decisions ...catalogue.File) error {
@@ -259,7 +261,9 @@ func (c curator) archiveEdition(ctx context.Context, cfg Config, id edition.ID, 
 		return err
 	}
 	job := station.AddJob{Telescope: edition.Folder, Paths: []string{path}, Receipt: filepath.Join(dir, "receipt")}
-	return station.Add(ctx, job, cfg.Link, c.Depositor(station.StationTimeout), func(e station.AddEvent) {
+	depositor := c.Depositor(station.StationTimeout)
+	depositor.ReportDebt = nil // a closing waits for this curation anyway
+	return station.Add(ctx, job, cfg.Link, depositor, func(e station.AddEvent) {
 		if e.Event == "waiting" {
 			c.emit(e)
 		}

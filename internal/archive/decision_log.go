@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"umbra/internal/archive/catalogue"
@@ -76,9 +77,13 @@ func (o *Origin) signRecords(ctx context.Context, r *registrar.Registrar) {
 		spreading.Go(func() {
 			defer o.records.unfinished.Add(-1)
 			// Keepers that could not be told now have it by gossip later.
-			err := r.Decide(ctx, decisions...)
-			for err != nil && err != registrar.ErrFewTold && wait.For(ctx, r.Tick) {
-				err = r.Decide(ctx, decisions...)
+			for ok := true; ok; ok = wait.For(ctx, r.Tick) {
+				if r.Catalogue.HasClosing() {
+					decisions = slices.DeleteFunc(decisions, func(f catalogue.File) bool { return !registrar.OutlastsClosing(f) })
+				}
+				if err := r.Decide(ctx, decisions...); err == nil || err == registrar.ErrFewTold {
+					return
+				}
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"umbra/internal/archive/placement"
@@ -24,7 +25,7 @@ type OriginStatus struct {
 	registrar.Status
 	// Lost stands for ChunksLost. It is nil in place of a zero that nobody can vouch for.
 	Lost *int64 `json:"chunks_lost"`
-	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up and safe.
+	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up, owed and safe.
 	State string `json:"state"`
 }
 
@@ -99,6 +100,8 @@ func (s *OriginStatus) worst(caughtUp bool) string {
 		return "lost"
 	case !caughtUp:
 		return "catching-up"
+	case slices.ContainsFunc(s.Owing, isOverdue):
+		return "owed"
 	}
 	return "safe"
 }

@@ -32,11 +32,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Copies in the origin's building counted for repair and `verify`](building-counts-among-five.md)
 - [Keepers in the origin's building counted as three hosts](building-counts-as-three-hosts.md)
 - [Viewers with no processor time to spare do not catch up](busy-processors.md)
+- [`close` forgot a silent origin, or waited for a dead one for ever](close-and-the-other-origin.md)
+- [`close` withdrew every file at an origin of the last release](close-at-an-earlier-origin.md)
+- [`close` cut off an upload](close-cuts-off-an-upload.md)
+- [`close` shut out a sender's backlog, and the card was green](close-shuts-out-a-sender.md)
+- [Keepers forgot the closing when they restarted](closing-forgotten-at-a-restart.md)
+- [`close` counted a keeper that could not write the closing](closing-only-in-memory.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](console-after-a-raise.md)
+- [The console moved the markers of a closed archive](console-changes-a-closed-archive.md)
 - [The console counted withdrawn and repeated files](console-counts-too-many-files.md)
 - [A late viewer was sent what it already had](copies-fill-the-line.md)
 - [A keeper on the origin's computer counted as one of three hosts](copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](copy-taken-for-first-start.md)
+- [A restored copy called archived seconds waiting](copy-waits-with-archived-seconds.md)
 - [A restored copy that knew one or two keepers called its old list whole](copy-with-few-keepers.md)
 - [An origin never followed a correction of its clock](corrected-clock-never-followed.md)
 - [The console lost the counts of viewers whose line had stalled](counts-lost-in-a-stall.md)

@@ -190,7 +190,8 @@ interface BackupStatus {
 }
 
 interface ArchiveAtOrigin {
-  state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "safe";
+  state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "owed" | "safe";
+  owing?: Debtor[];
   chunks_archived: number;
   chunks_waiting: number;
   chunks_lost: number | null;
@@ -204,6 +205,13 @@ interface ArchiveAtOrigin {
   refused_bytes: number;
   oldest_answer_s: number;
   takers: { hosts: number };
+}
+
+interface Debtor {
+  kind: "sender" | "station" | "origin";
+  telescope?: string;
+  left: number;
+  silent: boolean;
 }
 
 interface ShelfAtRisk {

@@ -37,7 +37,7 @@ func (d *Director) mark(call httpapi.Call, body struct {
 	Name, Time string
 	Move       *bool
 }) error {
-	name, err := markerName(body.Name)
+	name, err := d.markerToChange(body.Name)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (d *Director) mark(call httpapi.Call, body struct {
 }
 
 func (d *Director) unmark(call httpapi.Call, body named) error {
-	name, err := markerName(body.Name)
+	name, err := d.markerToChange(body.Name)
 	if err != nil {
 		return err
 	}
@@ -74,6 +74,14 @@ func (d *Director) unmark(call httpapi.Call, body named) error {
 		dr.putMarker(d.archivedAt(name), name, "")
 		return nil
 	})
+}
+
+// markerToChange checks a marker's name, and that markers may still change. They choose frames, so a closed archive fixes them.
+func (d *Director) markerToChange(name string) (string, error) {
+	if err := d.parts.Archive.CheckOpen(); err != nil {
+		return "", err
+	}
+	return markerName(name)
 }
 
 // archivedAt returns the version of the archive's moment with this name, or zero.

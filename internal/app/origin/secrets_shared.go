@@ -22,7 +22,7 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-const secretKind, replacedKind = "secret", "replaced"
+const secretKind, replacedKind = decision.SecretKind, decision.ReplacedKind
 
 // A secretField is the place of one secret in a key.
 type secretField struct {

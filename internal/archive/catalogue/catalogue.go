@@ -99,7 +99,8 @@ func (c *Catalogue) load() error {
 	for run, ends := range c.ends {
 		c.had[run] = max(c.had[run], uint32(len(ends)-1))
 	}
-	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
+	maps.Copy(c.revoked, fresh.revoked)    // a revocation stays in force even if damage has cost its entry
+	c.closing = c.closing || fresh.closing // and so does the closing
 	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
 	c.records, c.names, c.relisted = fresh.records, fresh.names, fresh.relisted
 	c.unread = unread

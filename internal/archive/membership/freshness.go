@@ -2,12 +2,14 @@ package membership
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
 	"umbra/internal/net/identity"
 )
@@ -34,6 +36,9 @@ type Freshness struct {
 	caughtUp        atomic.Bool
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
+
+	saving       sync.Mutex  // so that no older checkpoints replace the file
+	closingSaved atomic.Bool // the file says that the archive is closed
 }
 
 func (f *Freshness) loadCheckpoints(data []byte) error {
@@ -42,15 +47,30 @@ func (f *Freshness) loadCheckpoints(data []byte) error {
 		return err
 	}
 	_, err := f.node.Checkpoints.Add(identity.Key(f.node.Link.Key), signed...)
+	f.closingSaved.Store(f.Closed())
 	return err
 }
 
 // SaveCheckpoints writes the checkpoints if there is room. They are signed and
 // gossiped from memory, so a failure only matters after a restart.
 func (f *Freshness) SaveCheckpoints() {
-	if signed := f.node.Checkpoints.Newer(nil); len(signed) > 0 {
-		f.node.saveFile(checkpointsFile, codec.EncodeFile(checkpointsMagic, signed), &f.checkpointBytes)
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	closed, signed := f.Closed(), f.node.Checkpoints.Newer(nil)
+	if len(signed) > 0 && f.node.saveFile(checkpointsFile, codec.EncodeFile(checkpointsMagic, signed), &f.checkpointBytes) {
+		f.closingSaved.Store(closed)
 	}
+}
+
+// saveClosing fails if the archive is closed, and this peer would not know that after a restart.
+func (f *Freshness) saveClosing() error {
+	if f.closingSaved.Load() || !f.Closed() {
+		return nil
+	}
+	if f.SaveCheckpoints(); !f.closingSaved.Load() {
+		return store.ErrDisk
+	}
+	return nil
 }
 
 // PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
@@ -61,13 +81,10 @@ func (f *Freshness) PublishCheckpoint(c catalogue.Checkpoint) {
 }
 
 func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
-	wasClosed := len(signed) == 0 || f.Closed()
 	added, err := f.node.Checkpoints.Add(f.node.Endpoint.Broadcast, signed...)
 	if added {
 		f.lastNews.Store(int64(f.node.Now()))
-	}
-	if !wasClosed && f.Closed() {
-		f.SaveCheckpoints() // the origin may go for good once it has this answer
+		f.saveClosing() // if this fails, the node tries again as it stops
 	}
 	return err
 }
@@ -150,4 +167,11 @@ func (f *Freshness) inBreak() bool {
 // alone reports whether no peer has answered lately.
 func (f *Freshness) alone() bool {
 	return int64(f.node.Now()-f.node.Ticks(absentTicks)) > f.lastSync.Load()
+}
+
+// closes reports whether one of an origin's checkpoints says that the archive is closed.
+func closes(origin identity.Key, signed []catalogue.SignedCheckpoint) bool {
+	var points catalogue.Checkpoints
+	points.Add(origin, signed...) // one that does not verify is passed over
+	return archived.LastHeads(points.All()) != nil
 }

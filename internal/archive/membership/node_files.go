@@ -88,15 +88,16 @@ func (n *Node) DiskBytes() int64 {
 }
 
 // saveFile writes a file that loadFile reads, if there is room, and notes its size.
-func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) {
+func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) (saved bool) {
 	if n.unread[name] || int64(len(data)) > n.room() {
-		return
+		return false
 	}
 	if err := disk.WriteFile(n.FS, name, data); err != nil {
 		n.Log.Debug("cannot save a file that peers can supply again", "file", name, "err", err)
-		return
+		return false
 	}
 	size.Store(int64(len(data)))
+	return true
 }
 
 func (n *Node) saveRoster() { n.saveFile(rosterFile, n.Roster.Save(n.Now(), n.Env.Wall()), &n.saved) }

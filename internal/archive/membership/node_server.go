@@ -68,6 +68,12 @@ func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.G
 	n.outdated.forget(from.Key)
 	if from.Key == n.Endpoint.Broadcast {
 		n.Freshness.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
+		// An origin that closes the archive counts this answer, and may then go for good.
+		if closes(from.Key, request.Checkpoints) {
+			if err := n.Freshness.saveClosing(); err != nil {
+				return rpc.GossipReply{}, err
+			}
+		}
 	}
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)

@@ -57,6 +57,15 @@ func (b *backlog) take(report rpc.Report) {
 	s.Run, s.Last, b.version = report.Run, now, b.version+1
 }
 
+// giveUp counts the chunks that wait at the other origin as lost, until it reports them again.
+func (b *backlog) giveUp() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := &b.state
+	s.Gone.Waiting, s.Last.Lost = slices.Concat(s.Gone.Waiting, s.Last.Waiting), s.Last.Lost+s.Last.Unnamed
+	s.Last.Waiting, s.Last.Unnamed, b.scanned, b.version = nil, 0, nil, b.version+1
+}
+
 // counts returns the chunks that wait at the other origin, what it has itself counted as missing, and what is missing with its lost disks.
 func (b *backlog) counts() (waiting int64, last, gone rpc.Missing) {
 	b.mu.Lock()

@@ -7,11 +7,15 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/tree/decision"
 )
 
 // ErrClosed refuses whatever would change the list of a closed archive.
@@ -20,6 +24,7 @@ var ErrClosed = fmt.Errorf("%w: the archive has been closed for good", rpc.ErrRe
 var (
 	errNotCurrent = errors.New("the origin cannot tell yet whether it knows of all that was archived: start the earlier keepers or the other origin, or run 'umbra archive vouch'")
 	errStillAdded = errors.New("the show or some files are still being archived: end the broadcast, stop the stations, and wait until no second is waiting")
+	errFewSaved   = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
 	errFewHaveAll = errors.New("fewer than three hosts could be given the whole list: start more keepers")
 )
 
@@ -28,16 +33,24 @@ func (r *Registrar) Closed() bool {
 	return r.closing.Load() || r.Catalogue.HasClosing() || r.Freshness.Closed()
 }
 
+// Closing is what the operator allows Close to do without.
+type Closing struct {
+	// LastOrigin says that no origin will ever run without this one's disk. Three hosts then suffice, and the other origin need not answer.
+	LastOrigin bool
+	// GiveUp accepts the loss of all that senders, stations and the other origin still hold.
+	GiveUp bool
+}
+
 // Close lets lists stay current with no origin. It cannot be undone, because a keeper that knows of it may never hear anything later.
 // It has two steps, so that no keeper calls the archive complete while some origin can still add to it. First a record ends all adding,
 // and is spread as far as a revocation must be. Only then does a last checkpoint say what the archive holds.
 //
-// lastOrigin is the operator's word that no origin will ever run without this one's disk, so three hosts suffice. Calls must not overlap.
-func (r *Registrar) Close(ctx context.Context, lastOrigin bool) error {
+// Calls must not overlap.
+func (r *Registrar) Close(ctx context.Context, how Closing) error {
 	defer r.closing.Store(false)
-	err := r.stopAdding(ctx, lastOrigin)
+	err := r.stopAdding(ctx, how)
 	if err == nil && !r.Freshness.Closed() {
-		err = r.stopOthers(ctx, lastOrigin)
+		err = r.stopOthers(ctx, how.LastOrigin)
 	}
 	if err == nil {
 		err = r.signLastCheckpoint(ctx)
@@ -80,18 +93,18 @@ func (r *Registrar) signLastCheckpoint(ctx context.Context) error {
 	}
 	told := slices.DeleteFunc(r.exchangeWith(ctx, holders), func(err error) bool { return err != nil })
 	if len(told) < placement.Quorum {
-		return ErrFewTold
+		return errFewSaved
 	}
 	return nil
 }
 
 // stopAdding has sign refuse items, if nothing is on its way into the archive and the later steps are likely to work.
-func (r *Registrar) stopAdding(ctx context.Context, lastOrigin bool) error {
+func (r *Registrar) stopAdding(ctx context.Context, how Closing) error {
 	if r.Closed() {
 		return nil
 	}
-	if r.Status().ChunksWaiting > 0 {
-		return errStillAdded
+	if _, err := r.checkNothingOwed(ctx, how); err != nil {
+		return err
 	}
 	if r.RestartedWithoutKeepers() {
 		return errors.New("the origin was restarted before it had keepers, so it cannot tell whether its disk is an old snapshot: if it is not, run 'umbra archive vouch'")
@@ -99,24 +112,54 @@ func (r *Registrar) stopAdding(ctx context.Context, lastOrigin bool) error {
 	if err := r.awaitKeepers(ctx, errNotCurrent, func() (bool, error) { return r.knowsEarlierRuns(), nil }); err != nil {
 		return err
 	}
-	if err := r.checkKeepersAnswer(ctx, lastOrigin); err != nil {
+	if err := r.checkKeepersAnswer(ctx, how.LastOrigin); err != nil {
 		return err
 	}
 	if err := r.awaitCurrent(ctx); err != nil {
 		return err
 	}
+	// In one tick, a show archives a chunk, and a station that has just started makes itself known.
 	before := r.Catalogue.Totals().Items
 	if !task.Sleep(ctx, r.Tick) {
 		return ctx.Err()
 	}
-	waiting := r.Status().ChunksWaiting
+	givenUp, err := r.checkNothingOwed(ctx, how)
+	if err != nil {
+		return err
+	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
-	if waiting > 0 || r.Catalogue.Totals().Items != before {
+	if r.Catalogue.Totals().Items != before {
 		return errStillAdded
 	}
 	r.closing.Store(true)
+	r.giveUp(givenUp)
 	return nil
+}
+
+// checkNothingOwed fails unless all who may owe something have said that they do not. It returns those whom the operator gives up instead.
+func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp []Debtor, _ error) {
+	if waiting, _ := r.stream.spool.count(); waiting > 0 {
+		return nil, errStillAdded
+	}
+	other, err := r.confer(ctx)
+	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
+	var reasons []string
+	flag := "--last-origin"
+	for _, d := range debtors {
+		onlyAbsent := d.Kind == OriginKind && d.Left == 0
+		if !onlyAbsent {
+			flag = "--give-up"
+		}
+		if !how.GiveUp && !(how.LastOrigin && onlyAbsent) {
+			reasons = append(reasons, d.String())
+		}
+	}
+	if len(reasons) > 0 {
+		return nil, fmt.Errorf("%s. End the broadcast, and let each of them run until it has delivered everything. "+
+			"If that cannot be, add %s, and what they still hold will never be archived", strings.Join(reasons, "; "), flag)
+	}
+	return debtors, nil
 }
 
 // checkKeepersAnswer fails if too few keepers are up for the closing to be finished.
@@ -154,4 +197,21 @@ func (r *Registrar) sendLogs(ctx context.Context, heads catalogue.Heads) []*plac
 		hosts = r.sendEntry(ctx, hosts, last)
 	}
 	return hosts
+}
+
+// OutlastsClosing reports whether a closed archive still takes a decision. Replaced secrets change no list,
+// and an origin that is restored from its key must learn of them.
+func OutlastsClosing(f catalogue.File) bool {
+	key, _, isSetting := archived.SettingIn(f.Name)
+	kind := decision.Key(key).Kind()
+	return isSetting && (kind == decision.SecretKind || kind == decision.ReplacedKind)
+}
+
+// closedWith returns the entry under which the archive was closed with a waiting chunk, or nil.
+func (r *Registrar) closedWith(item *spooled, id store.ID) *catalogue.Entry {
+	signed, e := r.Catalogue.Find(id)
+	if e == nil || e.Files[0].Name != item.File.Name || signed.Position().Index >= archived.LastHeads(r.Checkpoints.All())[signed.Position().Run] {
+		return nil
+	}
+	return e
 }

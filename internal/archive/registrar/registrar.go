@@ -75,6 +75,7 @@ type Registrar struct {
 	parted       parted
 	readings     readings
 	backlog      backlog
+	debts        debts
 
 	unannounced  unannounced
 	interrupted  []signedAt // only finishInterrupted uses it, once the registrar runs
@@ -118,6 +119,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if err := r.backlog.load(r.FS); err != nil {
 		r.Log.Warn("the chunks that wait at the other origin are not counted until it is heard", "err", err)
 	}
+	if err := r.debts.load(r.FS); err != nil {
+		r.Log.Warn("it is unknown which senders and stations had not finished before this start", "err", err)
+	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.recall(feed.BootNote, feed.Folder)
@@ -131,6 +135,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
 	node.Added = r.unconfirmed.arrived
 	r.servePartner()
+	r.serveDebts()
 	rpc.Confirm.Handle(node.Mux, r.answerConfirm)
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
@@ -151,7 +156,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
+		r.followPartner, r.keepDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

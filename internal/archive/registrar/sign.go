@@ -29,7 +29,8 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
-	if !e.IsRecord() && r.Closed() {
+	changesList := func(f catalogue.File) bool { return !e.IsRecord() || !OutlastsClosing(f) }
+	if r.Closed() && !e.IsPermanent() && slices.ContainsFunc(e.Files, changesList) {
 		return nil, ErrClosed
 	}
 	for i := range e.Shelves {

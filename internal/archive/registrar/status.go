@@ -51,6 +51,8 @@ type Status struct {
 	RefusedBytes int64 `json:"refused_bytes"`
 	// Closed says that the operator has closed the archive.
 	Closed bool `json:"closed"`
+	// Owing lists those who may still hold something for the archive, until it is closed.
+	Owing []Debtor `json:"owing,omitempty"`
 	// Surveyed is false until the keepers and their shelves have been counted once.
 	Surveyed bool `json:"-"`
 	// Paired says that there is another origin in touch, and that a takeover would cost no station its grant.
@@ -69,7 +71,10 @@ func (r *Registrar) Status() Status {
 	spool := r.stream.spool
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()
-	_, report, _ := r.other()
+	_, report, inTouch := r.other()
+	if !s.Closed {
+		s.Owing = r.debtors(inTouch)
+	}
 	s.ChunksWaiting, s.WaitingAtOther, s.Paired = waiting+atOther, atOther, r.takeoverIsSafe()
 	for _, missing := range []rpc.Missing{own, other, gone, report.Inherited} {
 		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped

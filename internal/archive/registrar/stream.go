@@ -241,7 +241,7 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 	}
 	present, _ := s.View(nil)
 	roomy := placement.Only(present, func(k *placement.Keeper) bool { return k.Free > 0 && k.Machine != s.Machine })
-	if len(placement.Distinct(roomy[:min(len(roomy), 64)])) < placement.Quorum {
+	if len(placement.Distinct(roomy[:min(len(roomy), 64)])) < placement.Quorum && !s.Closed() {
 		return "", false
 	}
 	return s.spool.next()
@@ -253,6 +253,14 @@ func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file 
 		return err
 	}
 	load := &upload.PendingShelf{Manifest: store.Describe(item.Data), Read: upload.BytesSource(item.Data)}
+	if s.Closed() {
+		e := s.closedWith(&item, load.Manifest.ID()) // the spool may be a copy from before the chunk was archived
+		if e == nil {
+			return ErrClosed
+		}
+		s.unannounced.remove(e)
+		return nil
+	}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
 	}

@@ -174,6 +174,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 			s.progress()
 		}
 	})
+	reporter.Go(func() { s.reportDebt(reporting) })
 	err = s.passes(ctx)
 	stop()
 	reporter.Wait()

@@ -121,6 +121,10 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 			defer cancel()
 			callOrigin(ctx, remote, rpc.ReportFull, rpc.FullReport{Grant: a.Grant, Size: size}) // the next try reports again
 		},
+		ReportDebt: func(ctx context.Context, word rpc.Debt) error {
+			_, err := callOrigin(ctx, remote, rpc.ReportAdding, rpc.AddingReport{Grant: a.Grant, Debt: word})
+			return err
+		},
 		CheckGrant: func(ctx context.Context) error {
 			_, err := callOrigin(ctx, remote, rpc.CheckGrant, a.Grant)
 			return err

@@ -44,6 +44,8 @@ type Depositor struct {
 	Counts func(*placement.Keeper) bool
 	// ReportFull, if set, tells the origin that too few keepers would take a shelf of this size.
 	ReportFull func(ctx context.Context, size int64)
+	// ReportDebt, if set, tells the origin what a job has yet to add.
+	ReportDebt func(context.Context, rpc.Debt) error
 	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 

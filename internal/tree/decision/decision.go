@@ -60,6 +60,9 @@ const (
 	maxHistory = 200
 )
 
+// SecretKind is that of a sealed token or stream key, and ReplacedKind that of the word that one is no longer valid.
+const SecretKind, ReplacedKind = "secret", "replaced"
+
 // MarkedKind is that of a time which a marker has had.
 const MarkedKind = "marked"
 

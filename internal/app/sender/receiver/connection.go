@@ -24,6 +24,8 @@ type connection struct {
 	conn          *quic.Conn // its first strand
 	pass          ingest.Pass
 	feed          *feed
+	folder        uint64 // as in uplink.Hello
+	account       account
 	began         time.Time
 	live, archive *uplink.Gatherer
 }
@@ -97,7 +99,9 @@ func (c *connection) answerPings(control io.ReadWriter) error {
 			return err
 		}
 		c.noteHeard(c.pass.Telescope(), heard{ping, c.conn.RemoteAddr().String(), time.Now()})
-		answer = c.pong(ping.At)
+		pong := c.pong(ping.At)
+		c.reportDebt(ping, pong.Ended)
+		answer = pong
 	}
 }
 
@@ -152,6 +156,7 @@ func (c *connection) answer(to io.Writer, request uplink.Request) error {
 		})
 	}
 	if len(request.Chunk) == 0 {
+		c.account.noteAsked(seconds)
 		return uplink.Write(to, c.fates(seconds))
 	}
 	if _, err := media.Parse(request.Chunk); err != nil || len(seconds) != 1 {

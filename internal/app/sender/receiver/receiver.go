@@ -1,5 +1,5 @@
-// Package receiver is an origin's end of the uplink from `umbra send`. It stores nothing: a sender keeps each second
-// until the archive has answered for it, so an origin that restarts has nothing to remember.
+// Package receiver is an origin's end of the uplink from `umbra send`. It stores no video: a sender keeps each second
+// until the archive has answered for it, so an origin that restarts must remember only which senders are not done.
 package receiver
 
 import (
@@ -26,6 +26,7 @@ const helloTime = 5 * time.Second
 type Config struct {
 	Ingest  *ingest.Ingest
 	Archive sent.Archive
+	Debts   Debts
 	// Duty says whether this origin acts, whether the broadcast has been ended, and what the broadcast's time is.
 	Duty func() (acting, ended bool, date unit.Instant)
 	// Rate gives the stream's.
@@ -58,7 +59,7 @@ func New(cfg Config) *Receiver {
 
 // Run hangs up on all senders when ctx ends, and returns once the Ingest and the Archive are no longer in use.
 func (r *Receiver) Run(ctx context.Context) error {
-	<-ctx.Done()
+	r.expectSenders(ctx)
 	r.mu.Lock()
 	r.stop()
 	r.mu.Unlock()
@@ -125,7 +126,7 @@ func (r *Receiver) serve(conn *quic.Conn) error {
 		return c.(*connection).serveStrand(conn, control)
 	}
 	c := &connection{
-		Receiver: r, id: rand.Uint64() | 1, conn: conn, pass: pass, began: time.Now(), feed: r.joinFeed(key),
+		Receiver: r, id: rand.Uint64() | 1, conn: conn, pass: pass, folder: hello.Folder, began: time.Now(), feed: r.joinFeed(key),
 		live: uplink.NewGatherer(conn.Context()), archive: uplink.NewGatherer(conn.Context()),
 	}
 	defer r.leaveFeed(c.feed)

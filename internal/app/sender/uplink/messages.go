@@ -33,6 +33,8 @@ type Hello struct {
 	Proof []byte
 	// Joins is the Welcome.Connection of which this is a further strand, or zero.
 	Joins uint64
+	// Folder is the same for all runs on one data folder, or zero. The latest of them answers for what the others have left.
+	Folder uint64
 }
 
 // Welcome answers a Hello that is let in.

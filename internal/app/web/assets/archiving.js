@@ -25,6 +25,7 @@ const VERDICTS = {
   "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
   "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.${unknown(origin)}`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
+  "owed": () => ["The archive may not have everything yet. Leave the origin running for these:", "degraded"],
   "safe": (origin) => [`${noRisk(origin.oldest_answer_s)}${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
 };
 
@@ -44,6 +45,21 @@ function showRisks(origin) {
   show({ "at-risk-items": listed.length > 0 });
 }
 
+/** @param {Debtor} debtor */
+function debtorLine({ kind, telescope, left, silent }) {
+  const amount = `${plural(left, kind === "station" ? "file" : "second")} left`;
+  return make("li", {},
+    make("span", {}, kind === "origin" ? "The other origin" : telescope ? `The ${kind} of ${telescope}` : "A sender or a station"),
+    make("strong", { "data-tone": "degraded" }, silent ? (left ? `silent, had ${amount}` : "silent") : amount));
+}
+
+/** A show that is going well always has a few seconds on their way, and those are not listed. @param {ArchiveAtOrigin | undefined} origin */
+function showDebtors(origin) {
+  const listed = (origin?.owing ?? []).filter(({ silent }) => silent || origin?.state === "owed");
+  fill("owing", listed.map(debtorLine));
+  show({ owing: listed.length > 0 });
+}
+
 /** @param {ArchiveStatus | undefined} archive undefined while the origin does not answer */
 export function showArchive(archive) {
   const origin = archive?.origin;
@@ -51,6 +67,7 @@ export function showArchive(archive) {
   if (origin) say("at-risk", ...VERDICTS[origin.state](origin));
   else say("at-risk", "", "plain");
   showRisks(origin);
+  showDebtors(origin);
   write({ unproven: `For ${plural(origin?.unproven ?? 0, "shelf", "shelves")}, a stranger has reached fewer than three of the hosts so far. Whether the others can serve with no other peer up is unknown.` });
   show({ unproven: !!origin?.unproven });
   if (!origin || origin.state === "starting") {

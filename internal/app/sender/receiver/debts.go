@@ -1,0 +1,85 @@
+package receiver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/app/sender/uplink"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/wait"
+	"umbra/internal/stream/sent"
+)
+
+// expectEvery is how often the Receiver looks whether the show has been reopened.
+const expectEvery = 250 * time.Millisecond
+
+// Debts remembers what senders owe. The methods are those of registrar.Registrar.
+type Debts interface {
+	HearSender(word rpc.Debt, takenUp ...uint64)
+	ExpectSenders()
+}
+
+// account works out what the sender on one connection owes. The zero value is ready for concurrent use.
+//
+// An encoder may run on after the end, so that its sender always holds a few seconds. Those are no debt.
+type account struct {
+	mu      sync.Mutex
+	endedAt time.Time // when this connection first saw that the show has ended, or zero while it is on air
+	offAir  bool      // the sender has nothing left from before that
+	takenUp []uint64  // the tapes that it has asked about since its last ping
+}
+
+// noteAsked takes the seconds of a question, which always include the sender's oldest.
+func (a *account) noteAsked(seconds []sent.Second) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.offAir = !a.endedAt.IsZero()
+	for _, s := range seconds {
+		a.offAir = a.offAir && s.Made.Add(-s.Lead.Abs()).After(a.endedAt)
+		if !slices.Contains(a.takenUp, s.Tape) && len(a.takenUp) < uplink.MaxAsked {
+			a.takenUp = append(a.takenUp, s.Tape)
+		}
+	}
+}
+
+// notePing returns the sender's state, and the tapes that it answers for.
+func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, takenUp []uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case !ended:
+		a.endedAt, a.offAir = time.Time{}, false
+	case a.endedAt.IsZero():
+		a.endedAt = time.Now()
+	case ping.Backlog.Seconds == 0:
+		a.offAir = true
+	}
+	takenUp, a.takenUp = a.takenUp, nil
+	switch {
+	case ping.Leaving && (ping.Backlog.Seconds == 0 || a.offAir):
+		return rpc.Settled, takenUp
+	case ping.Leaving:
+		return rpc.Stopped, takenUp
+	case a.offAir:
+		return rpc.OffAir, takenUp
+	}
+	return rpc.Running, takenUp
+}
+
+func (c *connection) reportDebt(ping uplink.Ping, ended bool) {
+	state, takenUp := c.account.notePing(ping, ended)
+	c.cfg.Debts.HearSender(rpc.Debt{
+		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: int64(ping.At), Left: int64(ping.Backlog.Seconds), State: state,
+	}, takenUp...)
+}
+
+// expectSenders runs until ctx ends. A sender that was cut off during a break owes again once the show is reopened.
+func (r *Receiver) expectSenders(ctx context.Context) {
+	for wait.For(ctx, expectEvery) {
+		if acting, ended, _ := r.cfg.Duty(); acting && !ended {
+			r.cfg.Debts.ExpectSenders()
+		}
+	}
+}

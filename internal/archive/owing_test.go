@@ -1,0 +1,124 @@
+package archive_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
+	"umbra/internal/base/unit"
+)
+
+func (h *host) close(how archive.Curation) error {
+	how.Close = true
+	return archive.CurateAtOrigin(h.swarm.t.Context(), h.cfg.Dir, how, ignore)
+}
+
+// wantOwed checks that close refuses with some words, and that the console does not call the archive safe.
+func (h *host) wantOwed(how archive.Curation, words string) {
+	h.swarm.t.Helper()
+	h.swarm.awaitAdmin(h)
+	if err := h.close(how); !strings.Contains(fmt.Sprint(err), words) {
+		h.swarm.t.Fatalf("closing gave %v, and should say %q", err, words)
+	}
+	if status := h.origin.Status().Origin; status.State == "safe" || len(status.Owing) == 0 || status.Closed {
+		h.swarm.t.Fatalf("the console has %+v", status)
+	}
+}
+
+func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 1})
+	restartAll(s.origin)
+	s.awaitState("owed")
+	s.origin.wantOwed(archive.Curation{LastOrigin: true}, `the sender of "east" does not answer`)
+	s.await("it is closed without that sender", func() bool { return s.origin.close(archive.Curation{GiveUp: true}) == nil })
+	if status := s.origin.origin.Status().Origin; status.LossesUnknown != 1 {
+		t.Errorf("the console has %+v", status)
+	}
+}
+
+func TestOnlyASenderThatHasAnEarlierRunsSecondsAnswersForThem(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	hear := s.origin.origin.HearSender
+	hear(rpc.Debt{Telescope: "east", Run: 1, Folder: 10, Left: 26, State: rpc.Stopped})
+	hear(rpc.Debt{Telescope: "east", Run: 2, Folder: 20, Left: 7, State: rpc.Stopped})
+	hear(rpc.Debt{Telescope: "east", Run: 3, Folder: 30, State: rpc.Settled})
+	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
+	hear(rpc.Debt{Telescope: "east", Run: 4, Folder: 10, State: rpc.Settled})
+	s.origin.wantOwed(archive.Curation{}, "7 s of the show")
+	hear(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, State: rpc.OffAir}, 2)
+	s.origin.origin.ExpectSenders()
+	restartAll(s.origin)
+	s.origin.wantOwed(archive.Curation{}, "has not said that it is done")
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, Serial: 1, Left: 3, State: rpc.OffAir})
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+}
+
+func TestADamagedListOfDebtsIsNotTakenForAnEmptyOne(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.stop()
+	must(t, os.WriteFile(filepath.Join(s.origin.cfg.Dir, archive.Folder, "owed"), nil, 0o600))
+	s.origin.start()
+	s.origin.wantOwed(archive.Curation{}, "a sender or a station")
+}
+
+func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitAdmin(s.origin)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	east, ended, begun := s.authority(), make(chan error, 1), make(chan struct{}, 1)
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"video": noise(16 << 20)})}, Receipt: t.TempDir() + "/receipt", MaxUpload: unit.Mbps}
+	go func() {
+		ended <- s.addAs(ctx, east, job, func(e station.AddEvent) {
+			if e.Sent != nil && *e.Sent > 0 && len(begun) == 0 {
+				begun <- struct{}{}
+			}
+		})
+	}()
+	s.await("some of the file has been sent", func() bool { return len(begun) > 0 })
+	s.origin.wantOwed(archive.Curation{}, `the station of "east" has yet to deliver`)
+	stop()
+	<-ended
+	s.await("it is closed once the station has stopped", func() bool { return s.closeArchive() == nil })
+}
+
+func TestTheOtherOriginMustSayThatNothingWaitsThere(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	backup.origin.HearSender(rpc.Debt{Telescope: "west", Run: 1, Serial: 1, Left: 40})
+	s.origin.wantOwed(archive.Curation{}, `the sender of "west"`)
+	backup.stop()
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "west", Run: 1, Serial: 2, State: rpc.Settled})
+	restartAll(s.origin)
+	s.origin.wantOwed(archive.Curation{}, "the other origin does not answer")
+	backup.start()
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+}
+
+func TestTheSecondsOfADeadOriginCanBeGivenUpAndAreCountedAsLost(t *testing.T) {
+	s := newSwarm(t, 0)
+	backup := s.addBackup()
+	for seq := range uint64(10) {
+		s.show(seq, noise(100), nil)
+	}
+	s.await("the backup knows of them", func() bool { return backup.origin.Status().Origin.WaitingAtOther == 10 })
+	s.origin.stop()
+	s.takeOver(backup)
+	s.addThreeKeepers()
+	backup.wantOwed(archive.Curation{LastOrigin: true}, "--give-up")
+	must(t, backup.origin.Vouch())
+	s.await("it is closed", func() bool { return backup.close(archive.Curation{GiveUp: true}) == nil })
+	if status := backup.origin.Status().Origin; status.ChunksLost != 10 || status.ChunksWaiting != 0 {
+		t.Errorf("the console has %+v", status)
+	}
+}

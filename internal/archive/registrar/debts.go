@@ -1,0 +1,141 @@
+package registrar
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/disk"
+)
+
+// The file is debtsMagic, then a list of rpc.Debt in CBOR.
+const (
+	debtsFile     = "owed"
+	debtsMagic    = "UMBD\x00\x00\x00\x01" // and the format's version
+	maxDebtsBytes = 1 << 20
+	// maxOpenDebts runs of one telescope are remembered as owing, so that one station cannot fill the list.
+	maxOpenDebts = 16
+)
+
+// debts has the last word of each run of a sender or a station. It outlasts a restart, because a run that is cut off cannot
+// say again that it owes something. The zero value is ready for concurrent use.
+type debts struct {
+	mu   sync.Mutex
+	list []debt // oldest first
+
+	saving sync.Mutex
+	saved  string // what the file says, without the serials
+}
+
+type debt struct {
+	rpc.Debt
+	heardAt time.Duration // in node time, or never
+}
+
+func isOpen(d rpc.Debt) bool { return d.State < rpc.GivenUp }
+
+func sameRun(a, b rpc.Debt) bool { return sameSource(a, b) && a.Run == b.Run }
+
+func sameSource(a, b rpc.Debt) bool { return a.Station == b.Station && a.Telescope == b.Telescope }
+
+// hear takes a word from the run itself. That run answers for the earlier ones on its folder, and for those in takenUp.
+func (d *debts) hear(now time.Duration, word rpc.Debt, takenUp ...uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, old := range d.list {
+		if sameSource(old.Debt, word) && old.Run != word.Run && (word.Folder != 0 && old.Folder == word.Folder || slices.Contains(takenUp, old.Run)) {
+			d.list[i].State = rpc.Settled
+		}
+	}
+	d.put(debt{word, now})
+}
+
+// merge takes the words that the other origin has heard.
+func (d *debts) merge(now time.Duration, words []rpc.Debt) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, word := range words {
+		if word.InTouch {
+			d.put(debt{word, now})
+		} else {
+			d.put(debt{word, never})
+		}
+	}
+}
+
+// put keeps a word, unless a later one of its run is known. It needs the lock.
+func (d *debts) put(word debt) {
+	word.InTouch = false
+	open := 0
+	for i, old := range d.list {
+		if sameRun(old.Debt, word.Debt) {
+			if cmp.Or(cmp.Compare(word.Serial, old.Serial), cmp.Compare(word.State, old.State)) > 0 {
+				d.list[i] = word
+			}
+			return
+		}
+		if sameSource(old.Debt, word.Debt) && isOpen(old.Debt) && old.State != rpc.OffAir {
+			open++
+		}
+	}
+	if i := slices.IndexFunc(d.list, func(old debt) bool { return old.State == rpc.Settled }); i >= 0 && len(d.list) >= rpc.MaxDebts {
+		d.list = slices.Delete(d.list, i, i+1)
+	}
+	if open < maxOpenDebts && len(d.list) < rpc.MaxDebts { // otherwise the others keep the archive open
+		d.list = append(d.list, word)
+	}
+}
+
+// move gives a state to the debts that meet a test.
+func (d *debts) move(to rpc.DebtState, test func(debt) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, old := range d.list {
+		if test(old) {
+			d.list[i].State = to
+		}
+	}
+}
+
+func (d *debts) all() []debt {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.list)
+}
+
+// load reads what save wrote. If it cannot, a nameless sender stands for whoever the file named.
+func (d *debts) load(fsys disk.FS) error {
+	data, err := disk.ReadFile(fsys, debtsFile, maxDebtsBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var words []rpc.Debt
+	if err == nil {
+		err = codec.DecodeFile(data, debtsMagic, &words)
+	}
+	if err != nil {
+		words = []rpc.Debt{{}}
+	}
+	d.merge(never, words)
+	return err
+}
+
+// save writes the file, unless only serials have changed.
+func (d *debts) save(fsys disk.FS) {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	var words, gist []rpc.Debt
+	for _, one := range d.all() {
+		words = append(words, one.Debt)
+		one.Serial = 0
+		gist = append(gist, one.Debt)
+	}
+	if now := string(codec.Encode(gist)); len(words) > 0 && now != d.saved && disk.WriteFile(fsys, debtsFile, codec.EncodeFile(debtsMagic, words)) == nil {
+		d.saved = now
+	}
+}

@@ -1,0 +1,165 @@
+package registrar
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// Senders, stations and the other origin can each hold something that belongs in the archive. Each counts as owing
+// until it has said that it does not, so silence settles nothing. Close and the console go by the same list.
+
+// A sender or a station is silent once it has not been heard for debtorSilence. Both speak at least once a second.
+const debtorSilence = 5 * time.Second
+
+// These are the kinds of Debtor.
+const (
+	SenderKind  = "sender"
+	StationKind = "station"
+	OriginKind  = "origin"
+)
+
+// Debtor is a program that may hold something which the archive lacks.
+type Debtor struct {
+	Kind      string `json:"kind"`
+	Telescope string `json:"telescope,omitempty"`
+	// Left is its last count of a station's files, or else of seconds.
+	Left int64 `json:"left"`
+	// Silent says that it is not being heard, so that Left may be out of date.
+	Silent bool `json:"silent"`
+}
+
+func (d Debtor) String() string {
+	who, what := fmt.Sprintf("the %s of %q", d.Kind, d.Telescope), fmt.Sprintf("%d s of the show", d.Left)
+	switch {
+	case d.Kind == OriginKind:
+		who = "the other origin"
+	case d.Kind == StationKind:
+		what = fmt.Sprintf("%d of its files", d.Left)
+	case d.Telescope == "":
+		who = "a sender or a station"
+	}
+	switch {
+	case !d.Silent:
+		return who + " has yet to deliver " + what
+	case d.Left > 0:
+		return who + " does not answer, and had yet to deliver " + what
+	}
+	return who + " does not answer, and has not said that it is done"
+}
+
+// HearSender takes a sender's word on what it owes. takenUp are the earlier runs whose seconds it has. It never blocks.
+func (r *Registrar) HearSender(word rpc.Debt, takenUp ...uint64) {
+	r.debts.hear(r.Now(), word, takenUp...)
+}
+
+// ExpectSenders says that the show is on air, so that a sender may have recorded more since it was last heard. It never blocks.
+func (r *Registrar) ExpectSenders() {
+	r.debts.move(rpc.Reopened, func(d debt) bool { return d.State == rpc.OffAir })
+}
+
+// hearStation takes a station's word. Its last is saved at once, since the station will not say it again.
+func (r *Registrar) hearStation(word rpc.Debt) {
+	word.Station = true
+	if word.State != rpc.Settled {
+		word.State = rpc.Running
+	}
+	if r.debts.hear(r.Now(), word); word.State == rpc.Settled {
+		r.debts.save(r.FS)
+	}
+}
+
+func (r *Registrar) serveDebts() {
+	rpc.ReportAdding.Handle(r.Mux, func(_ context.Context, from rpc.Contact, report rpc.AddingReport) (_ rpc.None, err error) {
+		if report.Debt.Telescope, err = r.Catalogue.Admit(report.Grant, from.Key); err != nil {
+			return rpc.None{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+		r.hearStation(report.Debt)
+		return rpc.None{}, nil
+	})
+	rpc.ShareDebts.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, theirs []rpc.Debt) ([]rpc.Debt, error) {
+		r.debts.merge(r.Now(), theirs)
+		return r.debtsToShare(theirs), nil
+	})
+}
+
+// debtsToShare returns the debts that are not settled, and those of the runs that the other origin has named.
+func (r *Registrar) debtsToShare(named []rpc.Debt) (words []rpc.Debt) {
+	for _, d := range r.debts.all() {
+		if d.State != rpc.Settled || slices.ContainsFunc(named, func(other rpc.Debt) bool { return sameRun(d.Debt, other) }) {
+			d.InTouch = r.hears(d)
+			words = append(words, d.Debt)
+		}
+	}
+	return words
+}
+
+// shareDebts leaves both origins with the later word of each run that either waits for.
+func (r *Registrar) shareDebts(ctx context.Context, other rpc.Contact) error {
+	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
+	defer cancel()
+	theirs, err := rpc.ShareDebts.Call(ctx, r.Endpoint, other, r.debtsToShare(nil))
+	r.debts.merge(r.Now(), theirs)
+	return err
+}
+
+// keepDebts saves the list and shares it, for as long as the origin runs.
+func (r *Registrar) keepDebts(ctx context.Context) {
+	defer r.debts.save(r.FS)
+	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		r.debts.save(r.FS)
+		if other, _, _ := r.other(); r.partnerAnswers() && len(r.debtsToShare(nil)) > 0 {
+			r.shareDebts(ctx, other) // the next round tries again
+		}
+	}
+}
+
+func (r *Registrar) hears(d debt) bool {
+	return r.Now()-d.heardAt < debtorSilence && d.State != rpc.Stopped
+}
+
+// mayOwe is false for a revoked station, whose files nobody wants.
+func (r *Registrar) mayOwe(d debt) bool {
+	return isOpen(d.Debt) && d.State != rpc.OffAir && (d.Left > 0 || !r.hears(d)) && !(d.Station && r.Catalogue.Revoked(d.Telescope))
+}
+
+// debtors lists those who may still owe something. otherAnswers says whether the other origin, if there is one, is being heard.
+func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
+	for _, d := range r.debts.all() {
+		if r.mayOwe(d) {
+			kind := SenderKind
+			if d.Station {
+				kind = StationKind
+			}
+			list = append(list, Debtor{kind, d.Telescope, d.Left, !r.hears(d)})
+		}
+	}
+	if waiting, _, _ := r.backlog.counts(); waiting > 0 || !otherAnswers && r.checkpointer.isPaired() {
+		list = append(list, Debtor{Kind: OriginKind, Left: waiting, Silent: !otherAnswers})
+	}
+	return list
+}
+
+// giveUp stops waiting for those who may still owe something, and counts what the archive may lack for that.
+// Nobody here knows how many of a sender's seconds the show wanted, so each sender counts as one loss of unknown size.
+func (r *Registrar) giveUp(debtors []Debtor) {
+	if len(debtors) == 0 {
+		return
+	}
+	r.debts.move(rpc.GivenUp, r.mayOwe)
+	r.debts.save(r.FS)
+	unknown := r.stream.feed.CountUnknown(Unknown{})
+	for _, d := range debtors {
+		if d.Kind == OriginKind {
+			r.backlog.giveUp()
+		}
+		if d.Kind == SenderKind || d.Kind == OriginKind && d.Silent {
+			unknown.Own++
+		}
+	}
+	r.stream.feed.CountUnknown(unknown)
+}
