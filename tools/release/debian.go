@@ -56,7 +56,7 @@ func debianVersion(version string) string {
 func debianPackage(shipped []file, version, arch string, made time.Time) ([]byte, error) {
 	installed := []file{
 		{"usr/lib/systemd/system/umbra-relay.service", 0o644, serverFile("umbra-relay.service")},
-		{"usr/lib/modules-load.d/umbra-relay.conf", 0o644, serverFile("modules.conf")},
+		{"usr/lib/modules-load.d/umbra.conf", 0o644, serverFile("modules.conf")},
 		{"usr/lib/sysctl.d/30-umbra-relay.conf", 0o644, serverFile("sysctl.conf")},
 		{firewallProfile, 0o644, serverFile("ufw.ini")},
 		{"usr/share/umbra/relay.conf", 0o644, serverFile("relay.conf")},
