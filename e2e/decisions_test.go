@@ -5,7 +5,9 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -131,4 +133,34 @@ func TestTheCutOutlastsARestart(t *testing.T) {
 		start(t, exec.Command(encoders[i].cmd.Path, encoders[i].cmd.Args[1:]...))
 		onAir(origin.Telescopes[i].Name)
 	}
+}
+
+func TestACopyThatIsStartedWithTheUsualFlagsUndoesNothingButANewFlagDoes(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	first.stop()
+	old := copyOfFolder(t, first)
+	first = first.startAgain("--title", "Test", "--stream", "1Mbps")
+	waitDecided("1 Mbps Test", first, backup)
+	first.stop()
+	backup.waitActing(true)
+	backup.control("rate", `{"rate":"4Mbps","confirm":true}`, http.StatusNoContent)
+	backup.control("programme", `{"title":"Luxor"}`, http.StatusNoContent)
+
+	first = first.startAgain("--data", old, "--title", "Aswan", "--stream", "1Mbps")
+	waitDecided("4 Mbps Aswan", first, backup)
+}
+
+func TestAnEndThatTheDiskRefusesIsNotCalledDone(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	origin.control("programme", `{"title":"Luxor"}`, http.StatusNoContent)
+	file := filepath.Join(origin.data, "programme.json")
+	eventually(t, "a folder in the file's place", func() bool {
+		return os.Remove(file) == nil && os.MkdirAll(filepath.Join(file, "in the way"), 0o700) == nil
+	})
+	origin.refuses("end", "", http.StatusInsufficientStorage, "in effect")
+	origin.waitState("ended")
+	origin.refuses("reopen", "", http.StatusInsufficientStorage, "in effect")
 }

@@ -52,6 +52,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The later joiners of one address went before viewers of another class](crowded-address-jumps-classes.md)
 - [Several downloads from a last holder at 100 kbps failed](crowded-slow-holder.md)
 - [A cut to a telescope that had just reconnected aired its backlog](cut-airs-a-backlog.md)
+- [An origin that had been cut off took the chosen telescope off the air](cut-off-origin-undoes-the-cut.md)
 - [A cut to a telescope that had slowed to under half speed was never made](cut-to-a-slow-camera.md)
 - [A cut to a late telescope cost players seconds](cut-to-late-telescope.md)
 - [A half with a damaged label was never mended or handed over](damaged-half-label.md)
@@ -181,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an old disk let a revoked station in](old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](old-end-ends-show.md)
 - [The program's page said "Live" over the exposure before](old-exposure-says-live.md)
+- [A restored copy's old flags overruled the console](old-flags-overrule-the-console.md)
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](old-key-brings-back-secrets.md)
 - [A leaked token survived on the backup origin](old-secrets-file-beats-new-key.md)
 - [Two keepers of one home counted as two hosts](one-home-in-two-families.md)
@@ -354,6 +356,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)
 - [A data folder below a folder of mode 711 could not be used](unlistable-parent.md)
 - [Unread events stopped the archive](unread-events.md)
+- [An end that the disk had refused answered 204](unsaved-end-answers-204.md)
+- [An upgraded origin that was restored forgot a lowered rate](upgraded-origin-forgets-lowered-rate.md)
 - [The upload limit did not hold for every byte](upload-limit-passed.md)
 - [UPnP asked the proxy](upnp-through-proxy.md)
 - [An unchanged --reopen undid a later end after a restore](usual-reopen-flag.md)
@@ -373,6 +377,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
+- [After a restore, every moment of the archive was on viewers' screens](restore-shows-every-moment.md)
+- [A restored origin with `--reopen` archived the break](restored-origin-archives-the-break.md)
+- [A split made a cut that the operator never made](split-forges-a-cut.md)
+- [The seconds of the telescope on air were "not wanted"](stand-in-not-wanted.md)
 - [Withdrawing by SHA-256 took every name with those bytes](withdraw-hash-takes-other-names.md)
 - [No file could be withdrawn while an edition was out of reach](withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](withdrawals-slow-pages.md)

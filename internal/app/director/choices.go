@@ -14,12 +14,17 @@ import (
 // newChoices returns lasting copies of the latest cut and of what last went on air, if the set lacks them. Both origins make the same.
 func newChoices(set decision.Set) (copies []decision.Decision) {
 	for _, d := range []decision.Decision{set.Get(cutKey), set.Get(onAirKey)} {
-		d.Key, d.Value = decision.KeyOf(decision.ChosenKind, fmt.Sprint(d.Key, d.At)), string(d.Key)+":"+d.Value
-		if d.Basis == decision.Decided && decision.Compare(d, set.Get(d.Key)) > 0 {
+		if d = choiceOf(d); d.Basis == decision.Decided && decision.Compare(d, set.Get(d.Key)) > 0 {
 			copies = append(copies, d)
 		}
 	}
 	return copies
+}
+
+// choiceOf returns the lasting copy of a cut, or of a note of what went on air.
+func choiceOf(d decision.Decision) decision.Decision {
+	d.Key, d.Value = decision.KeyOf(decision.ChosenKind, fmt.Sprint(d.Key, d.At)), string(d.Key)+":"+d.Value
+	return d
 }
 
 // A choice is a cut by the operator, or a telescope going on air.
@@ -41,6 +46,19 @@ func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
 		}
 	}
 	return choices
+}
+
+// outranks reports whether one telescope has a better right to be on air than another. The one that the operator
+// last cut to has the best, and those that have stood in since follow in the order in which they first did.
+func (choices Choices) outranks(one, other string) (better bool) {
+	settled := false
+	for _, c := range choices {
+		isOne, isOther := strings.EqualFold(c.telescope, one), strings.EqualFold(c.telescope, other)
+		if c.isCut || !settled {
+			better, settled = isOne && !isOther, isOne || isOther
+		}
+	}
+	return better
 }
 
 // Standing is what a telescope was to the show at some time.

@@ -66,3 +66,80 @@ func TestATelescopeThatStoodInOnOneSideOfASplitDoesNotReplaceOneThatNeverStopped
 		}
 	}
 }
+
+// sites are two origins with the telescopes A and B. The operator has cut to A, and the first origin acts.
+type sites struct {
+	first, backup *site
+	now           unit.Instant
+}
+
+func newSites() *sites {
+	cut := decision.Set{}.Merge(decision.Set{}.Next(someTime, cutKey, "A"))
+	p := &sites{
+		first:  &site{set: cut, sending: map[string]bool{"A": true, "B": true}},
+		backup: &site{set: cut, sending: map[string]bool{"A": true, "B": true}, standingBy: true},
+		now:    someTime,
+	}
+	p.run(5*time.Second, true)
+	return p
+}
+
+func (p *sites) run(d time.Duration, together bool) {
+	for end := p.now.Add(d); p.now < end; p.now = p.now.Add(time.Second / 4) {
+		if together {
+			p.first.set = p.first.set.Merge(p.backup.set.All()...)
+			p.backup.set = p.first.set
+		}
+		for _, s := range []*site{p.first, p.backup} {
+			s.set = s.set.Merge(s.follow(s, s.set, p.now, !s.standingBy, true)...)
+			s.set = s.set.Merge(newChoices(s.set)...)
+		}
+	}
+}
+
+func TestASplitMakesNoCut(t *testing.T) {
+	p := newSites()
+	cut := p.first.set.Get(cutKey)
+	p.first.sending["A"] = false
+	p.run(3*time.Second, true)
+	p.backup.standingBy, p.backup.sending["B"] = false, false
+	p.run(awaitTelescope+5*time.Second, false)
+	p.first.standingBy, p.first.sending["A"], p.backup.sending["B"] = true, true, true
+	p.run(5*time.Second, true)
+	if got := p.backup.set.Get(cutKey); got != cut || ChoicesAmong(p.backup.set.All()).StandingOf("A", p.now) != Chosen {
+		t.Errorf("the operator cut only to A, and the last cut is %v", got)
+	}
+}
+
+func TestAnOriginThatWasCutOffDoesNotUndoTheCut(t *testing.T) {
+	for _, bothAct := range []time.Duration{0, time.Second} {
+		p := newSites()
+		p.first.sending["A"], p.backup.sending["B"], p.backup.standingBy = false, false, false
+		p.run(8*time.Second, false)
+		p.first.sending["A"], p.backup.sending["B"] = true, true
+		p.run(bothAct, true)
+		p.first.standingBy = true
+		for range 200 {
+			if p.run(time.Second/4, true); p.backup.onAir != "A" {
+				t.Fatalf("both acted for %v after they met, and %s is on air", bothAct, p.backup.onAir)
+			}
+		}
+		if p.first.onAir != "A" {
+			t.Errorf("the first origin would take the show back with %s", p.first.onAir)
+		}
+	}
+}
+
+func TestATelescopeIsWantedAsSoonAsItStandsInForOneThatIsAwaited(t *testing.T) {
+	p := newSites()
+	p.first.cutFollower, p.first.sending["A"] = cutFollower{}, false // a restart, after which A stays away
+	restarted := p.now
+	p.run(2*time.Second, true)
+	if got := ChoicesAmong(p.first.set.All()).StandingOf("B", restarted); got != Chosen {
+		t.Errorf("B is on air, and has the standing %d", got)
+	}
+	p.first.sending["A"] = true
+	if p.run(time.Second, true); p.first.onAir != "A" {
+		t.Errorf("A is back in time, and %s is on air", p.first.onAir)
+	}
+}

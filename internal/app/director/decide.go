@@ -43,11 +43,7 @@ func (d *Director) decide(call httpapi.Call, control func(*draft) error) error {
 	if err != nil {
 		return err
 	}
-	err = d.secure()
-	if err != nil {
-		return fmt.Errorf("the change is in effect, but %w, so a restart would undo it: %w", httpapi.ErrNotSaved, err)
-	}
-	return nil
+	return d.secure()
 }
 
 func (d *Director) settle(call httpapi.Call, control func(*draft) error) error {
@@ -96,7 +92,10 @@ func (d *Director) secure() error {
 	for began := time.Now(); d.untold() && time.Since(began) < tellWithin; {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("the change is in effect, but %w, so a restart would undo it: %w", httpapi.ErrNotSaved, err)
+	}
+	return nil
 }
 
 func (d *Director) untold() (untold bool) {
@@ -116,7 +115,7 @@ func (d *Director) SetRate(call httpapi.Call, rate unit.Rate, check func(present
 	})
 }
 
-// setEnded ends or reopens the broadcast. The node dates that decision itself. The origin's record has the end too, and warns if the disk fails.
+// setEnded ends or reopens the broadcast. The node dates that decision itself. The origin's record has the end too.
 func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 	d.deciding.Lock()
 	err := d.admit(call, d.Decisions(), decision.Decision{Key: decision.End, Value: decision.EndValue(ended)})
@@ -133,7 +132,7 @@ func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 		d.cfg.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
 		var saving sync.WaitGroup
 		saving.Go(d.parts.SaveRecord) // only that says whether a --reopen came before this end
-		d.secure()
+		err = d.secure()
 		saving.Wait()
 	}
 	return err

@@ -28,6 +28,8 @@ type Config struct {
 	Now    unit.Instant
 	// NewBroadcast says that the key was made at this start, and LostDisk that nothing but the key is left of earlier ones.
 	NewBroadcast, LostDisk bool
+	// Restored says that the data folder is known to be a copy.
+	Restored bool
 	// Ended and EndedAt are the last end or reopening in the origin's record. The end is in both files, so that it outlasts the loss of either.
 	Ended   bool
 	EndedAt unit.Instant
@@ -112,6 +114,14 @@ func (d *Director) learn(decisions ...decision.Decision) {
 	}
 }
 
+// ReopenAt carries out a --reopen that has proved to be new. If it takes back an end that only the log has, the time since that end stays off air.
+func (d *Director) ReopenAt(start unit.Instant) {
+	reopening := decision.Decision{Key: decision.End, Basis: decision.Decided, At: start}
+	log, _ := d.parts.Archive.DecisionLog()
+	d.learn(missedBreak(d.Decisions().Merge(reopening), log)...)
+	d.Merge(reopening)
+}
+
 // Run carries out the decisions that the tree does not, as they come, until ctx ends.
 func (d *Director) Run(ctx context.Context) error {
 	var saving sync.WaitGroup
@@ -157,8 +167,12 @@ func (d *Director) apply() {
 	if open {
 		d.learn(d.log.Read(d.Decisions(), log, d.cfg.Flags, reopening)...)
 	}
-	d.applyTelescopes()
 	informed := d.cfg.NewBroadcast || log.Synced || otherIsPresent(s) || time.Since(d.started) > hearWithin
+	// A flag seems new for as long as the record of its earlier use is on its way.
+	if d.AgreesWithOther() || informed && open && !log.Recovering && !otherIsPresent(s) {
+		d.Merge(overruledByFlags(d.Decisions())...)
+	}
+	d.applyTelescopes()
 	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
 	d.Merge(newChoices(d.Decisions())...)
 	if open {

@@ -32,7 +32,18 @@ func (x *LogExchange) Read(set decision.Set, log archive.DecisionLog, flags Flag
 		}
 	}
 	later = withoutUnfitRate(later, set, flags)
-	return append(later, x.moments.read(set.Merge(later...), log.Marks)...)
+	later = append(later, missedBreak(set.Merge(later...), log)...)
+	return append(later, x.moments.read(set.Merge(later...), log)...)
+}
+
+// missedBreak returns a record of the time off air after the log's end, if the set has replaced that end without knowing of it.
+func missedBreak(set decision.Set, log archive.DecisionLog) []decision.Decision {
+	i := slices.IndexFunc(log.Settings, func(s catalogue.Setting) bool { return s.Key == string(decision.End) })
+	if i < 0 || decision.Compare(log.Settings[i].Decided(), set.Get(decision.End)) >= 0 {
+		return nil
+	}
+	with := set.KeepingEndOf(decision.Set{}.Merge(log.Settings[i].Decided()), unit.Never)
+	return slices.DeleteFunc(slices.Clone(with.All()), func(d decision.Decision) bool { return d == set.Get(d.Key) })
 }
 
 // Write records the decisions that the log lacks, all in one entry, since some are judged together. What is only assumed is no decision.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
@@ -45,6 +46,7 @@ func TestEveryDecisionComesBackFromTheLog(t *testing.T) {
 		t.Errorf("the log has %d entries, and the moments %v", log.entries, moments)
 	}
 	restored := started(t, stored{}, usual, someTime+50, false)
+	set = set.Merge(recordFlags(decision.Set{}, nil, usual, someTime+50)...) // all that the new start adds
 	if got := restored.Merge(reader.Read(restored, log.view(), usual, false)...); !slices.Equal(got.All(), set.All()) {
 		t.Errorf("of %v,\nthe origin has %v", set.All(), got.All())
 	}
@@ -66,5 +68,44 @@ func TestAnOriginThatIsRecoveringTakesAllFromTheArchiveButATelescope(t *testing.
 		if set.Get(titleKey).Value == "" || set.Get(west).At == 0 || (set.Get(east).Value == "") != recovering {
 			t.Errorf("recovering: %v, it took %v", recovering, set.All())
 		}
+	}
+}
+
+// restoredFrom returns what an origin with only its key has, once it has read the log of these decisions.
+func restoredFrom(t *testing.T, set decision.Set, given Flags, marks ...catalogue.Mark) decision.Set {
+	var log keptLog
+	new(LogExchange).Write(set, archive.DecisionLog{}, log.record)
+	reader := LogExchange{moments: momentExchange{restoreBefore: someTime + 50}}
+	restored := started(t, stored{}, given, someTime+50, false)
+	return restored.Merge(reader.Read(restored, archive.DecisionLog{Settings: log.Settings(), Marks: marks}, given, false)...)
+}
+
+func TestARateThatWasLoweredAfterAnUpgradeComesBackFromTheLog(t *testing.T) {
+	usual := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	d := draft{Set: started(t, stored{Flags: usual}, usual, someTime, false), now: someTime + 10}
+	d.put(decision.Rate, decision.RateValue(unit.Mbps))
+	if rate := restoredFrom(t, d.Set, usual).Rate(); rate != unit.Mbps {
+		t.Errorf("the rate is %v", rate)
+	}
+}
+
+func TestAMomentBecomesAMarkerOnlyIfTheLogIsTooOldToHaveMarkers(t *testing.T) {
+	usual := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	moment := catalogue.Mark{Seq: uint64(someTime + 10)}
+	moment.Name, moment.Time = "Flat field", time.UnixMilli(7)
+	for want, logged := range []decision.Set{started(t, stored{}, usual, someTime, true), {}} {
+		if got := restoredFrom(t, logged, usual, moment).Values(markerKind); len(got) != want {
+			t.Errorf("viewers get the markers %v, not %d", got, want)
+		}
+	}
+}
+
+func TestAReopeningKeepsTheBreakAfterAnEndThatOnlyTheLogHas(t *testing.T) {
+	var log keptLog
+	new(LogExchange).Write(decision.Set{}.WithEndOn(1, someTime, true), archive.DecisionLog{}, log.record)
+	set := decision.Set{}.WithEnd(someTime+100, false)
+	set = set.Merge(new(LogExchange).Read(set, log.view(), Flags{}, false)...)
+	if off := set.OffAir(); len(off) != 1 || off[0].From != someTime || off[0].To != someTime+100 {
+		t.Errorf("the times off air are %v", off)
 	}
 }

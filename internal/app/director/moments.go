@@ -3,8 +3,10 @@ package director
 // Each marker is also one of the archive's moments, which the replay and searches use, and which "umbra archive mark" can correct.
 
 import (
+	"slices"
 	"time"
 
+	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/decision"
@@ -18,8 +20,12 @@ type momentExchange struct {
 }
 
 // read returns the moments that are later than their markers.
-func (x momentExchange) read(set decision.Set, archived []catalogue.Mark) (later []decision.Decision) {
-	for _, m := range archived {
+func (x momentExchange) read(set decision.Set, log archive.DecisionLog) (later []decision.Decision) {
+	// Every release that logs the rate logs each marker too.
+	if slices.ContainsFunc(log.Settings, func(s catalogue.Setting) bool { return s.Key == string(decision.Rate) }) {
+		x.restoreBefore = 0
+	}
+	for _, m := range log.Marks {
 		theirs := decision.Decision{Key: markerKey(m.Name), Basis: decision.Decided, At: unit.Instant(m.Seq)}
 		if !m.Time.IsZero() {
 			theirs.Value = timedValue(m.Time.UnixMilli(), m.Name)

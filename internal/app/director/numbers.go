@@ -11,7 +11,11 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-func numberKey(name string) decision.Key { return decision.KeyOf("number", string(telescopeKey(name))) }
+const numberKind = "number"
+
+func numberKey(name string) decision.Key {
+	return decision.KeyOf(numberKind, string(telescopeKey(name)))
+}
 
 type telescope struct {
 	name   string

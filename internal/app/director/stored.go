@@ -19,16 +19,6 @@ const programmeFile = "programme.json"
 // backupKey has a value once a backup has run.
 const backupKey decision.Key = "backup"
 
-// Flags are those that stand for decisions. One is a new decision only at the start at which its value changes.
-type Flags struct {
-	Title      string    `json:"title_flag,omitempty"`
-	StartsMS   int64     `json:"starts_flag_ms,omitempty"`
-	Rate       unit.Rate `json:"rate_flag_bps,omitempty"` // zero if no start is remembered
-	Upload     unit.Rate `json:"upload_flag_bps,omitempty"`
-	Telescopes []string  `json:"telescope_flags,omitempty"`
-	Backup     bool      `json:"backup_flag,omitempty"`
-}
-
 // stored is programmeFile.
 type stored struct {
 	Flags                         // as they were last given
@@ -38,6 +28,8 @@ type stored struct {
 	OldProgramme  programme `json:"programme,omitzero"`
 	OldTelescopes []string  `json:"telescopes,omitempty"`
 	OldRate       unit.Rate `json:"rate_bps,omitempty"`
+
+	isCopy bool // the folder is known to be one
 }
 
 // Open reads the last start's decisions, and adds the flags that have changed since.
@@ -50,6 +42,7 @@ func Open(cfg Config) (*Director, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	last.isCopy = cfg.Restored
 	set, err := last.start(cfg.Flags, cfg.Now, cfg.NewBroadcast)
 	if err != nil {
 		return nil, err
@@ -90,7 +83,7 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 	if given.Rate != last.Rate || d.Rate() == 0 || outgrown {
 		d.put(decision.Rate, decision.RateValue(given.Rate))
 	}
-	if given.Rate != last.Rate && !backup {
+	if flag := d.Get(rateFlagKey); !backup && (flag.Basis != decision.Decided || flag.Value != decision.RateValue(given.Rate)) {
 		d.put(rateFlagKey, decision.RateValue(given.Rate))
 	}
 	for _, name := range last.Telescopes {
@@ -116,7 +109,23 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 		if err := d.programme().checkGrowth(before); err != nil {
 			return d.Set, fmt.Errorf("--title or --starts does not fit: %w", err)
 		}
-		return d.Set, nil
+	}
+	known := s.decisions(backup)
+	switch {
+	case newBroadcast:
+		return d.Merge(recordFlags(known, nil, given, now)...), nil
+	case !first:
+		for i, made := range d.made {
+			// Of two telescopes with one number, the later gives way. And no rate that the upload has outgrown may come back.
+			if made.Key.Kind() != numberKind && made.Key != rateFlagKey && (made.Key != decision.Rate || !outgrown || s.isCopy) {
+				d.made[i] = known.Next(0, made.Key, made.Value)
+			}
+		}
+		remembered := &last
+		if s.isCopy && len(firstUses(known)) == 0 {
+			remembered = nil // the release that wrote it recorded no flags, so nobody can show that one is old
+		}
+		return known.Merge(append(d.made, recordFlags(known, remembered, given, now)...)...), nil
 	}
 	// The flags may be the usual ones, and must not undo what has been decided since they were new.
 	assumed := slices.Clone(d.made)
@@ -125,7 +134,7 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 			assumed[i].Basis = decision.AssumedByBackup
 		}
 	}
-	return s.decisions(backup).Merge(assumed...), nil
+	return known.Merge(append(assumed, recordFlags(known, nil, given, now)...)...), nil
 }
 
 // decisions returns what the file has. Those of an earlier release have no dates, so they come before all others, and the backup's first.

@@ -48,6 +48,7 @@ func TestOnlyAFlagWithANewValueIsADecision(t *testing.T) {
 		"too small a line":             {stored{Flags: Flags{Title: "Partial", Rate: narrow.Rate, Upload: usual.Upload, Telescopes: usual.Telescopes}, Decisions: d.All()}, narrow, "Totality 2 [west]"},
 	} {
 		met := started(t, c.last, c.given, someTime+20, false).Merge(d.All()...)
+		met = met.Merge(overruledByFlags(met)...)
 		if got := fmt.Sprint(met.Get(titleKey).Value, " ", met.Rate().InMbps(), " ", met.Values(telescopeKind)); got != c.want {
 			t.Errorf("after a start with %s, the two origins have %q, not %q", name, got, c.want)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/app/director"
 	"umbra/internal/app/peer"
+	"umbra/internal/archive"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
@@ -19,7 +20,7 @@ func (o *origin) loadDecisions() (err error) {
 		Dir: o.Dir, Log: o.Log, Health: o.Health, Now: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()),
 		Flags: director.Flags{Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, Backup: backup},
 		// A backup has the other origin to tell it everything.
-		NewBroadcast: o.FreshKey, LostDisk: o.recordLost && !backup,
+		NewBroadcast: o.FreshKey, LostDisk: o.recordLost && !backup, Restored: archive.Restored(o.Dir.Path),
 		Ended: record.Ended, EndedAt: record.Decided,
 	})
 	if err != nil {

@@ -73,7 +73,7 @@ func (o *origin) settleReopen(s peer.Status) {
 	case time.Now().Before(r.waitFor) && o.toldFlagIsOld(set):
 		r.at = 0
 	case time.Now().After(r.waitFor):
-		o.director.Merge(decision.Decision{Key: decision.End, Basis: decision.Decided, At: r.at})
+		o.director.ReopenAt(r.at)
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
