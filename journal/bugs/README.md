@@ -6,6 +6,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` costs a live feed frames if its keyframes almost fill the modem's queue](add-beside-large-keyframes.md)
 - [`add` stood idle for minutes while it replaced a holder](add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](add-inode-reuse.md)
+- [`add` left out a folder that was renamed while it listed, and exited with 0](add-misses-folder-renamed-in-scan.md)
 - [`add` published settings and scripts with the pass, the stream key or the token](add-publishes-scripts.md)
 - [`add` published keys and tokens](add-publishes-secrets.md)
 - [`add` published a sender's log with the stream key](add-publishes-senders-log.md)
@@ -75,6 +76,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted origin counted the other's unfinished entries as archived](excess-after-a-restart.md)
 - [`--exclude` left out everything, and `add` exited with 0](exclude-folder-above.md)
 - [`--exclude` silently missed private files](exclude-misses.md)
+- [`--exclude '*.[!f]*'` published just what it was to keep out](exclude-negation-inverted.md)
 - [`--exclude private` missed files outside the working folder](exclude-outside-working-folder.md)
 - [`--exclude` left out one of several named folders, and `add` exited with 0](exclude-skips-a-named-folder.md)
 - [The export followed the side of a split that had only a keeper](export-follows-side-without-people.md)
@@ -119,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The packaged relay could not take port 443](package-cannot-take-443.md)
 - [The package's limit on tracked connections was not set after a boot](package-limit-lost-at-boot.md)
 - [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
+- [A watch that was started while the line was down did not look at its folders](restarted-watch-is-blind.md)
 - [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](get-by-hash-takes-the-name.md)

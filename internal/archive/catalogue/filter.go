@@ -127,7 +127,7 @@ func (m *Matcher) names(telescope, name string) bool {
 }
 
 func matchesGlob(pattern, name string) bool {
-	matched, _ := path.Match(pattern, name) // a malformed pattern matches nothing
+	matched, _ := MatchGlob(pattern, name) // a malformed pattern matches nothing
 	return matched
 }
 

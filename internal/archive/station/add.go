@@ -182,14 +182,23 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 }
 
 func (s *adder) passes(ctx context.Context) error {
-	if err := s.compareWithArchive(ctx); err != nil {
+	// A scan can miss what is renamed under it. This one makes sure that a single run has two.
+	files, pause := s.timedScan()
+	s.awaitNew(files)
+	endLookout := s.lookOut(ctx, files, pause)
+	err := s.compareWithArchive(ctx)
+	if endLookout(); err != nil {
 		return err
 	}
 	for {
 		files, pause := s.timedScan()
 		s.reportGone(files)
 		s.forgetAllBut(files)
+		s.awaitNew(files)
+		endLookout := s.lookOut(ctx, files, pause)
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
+		endLookout()
+		s.stopAwaiting(files, left)
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
 			endLookout := s.lookOut(ctx, files, pause)

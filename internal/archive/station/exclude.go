@@ -35,7 +35,7 @@ func partsOf(name string) (p parts) {
 }
 
 func partMatches(glob, name string) bool {
-	matched, _ := path.Match(glob, name)
+	matched, _ := catalogue.MatchGlob(glob, name)
 	return matched || glob == name // real names contain brackets
 }
 
@@ -152,7 +152,7 @@ func (j *AddJob) checkExcludes() error {
 		text := strings.TrimSpace(e.pattern)
 		_, missing := os.Lstat(j.fromWorkDir(text))
 		isPath := filepath.IsAbs(text) || slices.Contains(e.floating, "..") || slices.Contains(e.floating, ".")
-		_, malformed := path.Match(filepath.ToSlash(text), "")
+		_, malformed := catalogue.MatchGlob(filepath.ToSlash(text), "")
 		switch {
 		case text == "" || missing != nil && (malformed != nil || otherDialect.MatchString(filepath.ToSlash(text))):
 			return fmt.Errorf("--exclude %q is not a pattern such as '*.txt' or 'darks/*'. Write folders with /, spell out ~, and repeat the flag for several patterns", e.pattern)

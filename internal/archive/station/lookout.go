@@ -2,12 +2,14 @@ package station
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
 )
 
-// lookOut keeps a watch scanning during a pass, which lasts as long as the origin is away, so that no file comes and goes unseen.
+// lookOut keeps a watch scanning during a call to the archive, which lasts as long as the line is down, so that no file comes and goes unseen.
 // before is what the last scan found, and pause is the rest after it. The result ends the scanning.
 func (s *adder) lookOut(ctx context.Context, before []file, pause time.Duration) (end func()) {
 	if !s.Watch {
@@ -46,4 +48,32 @@ func (s *adder) await(f file) sighting {
 		s.mu.Unlock()
 	}
 	return w
+}
+
+// awaitNew awaits the files of which it is plain, without the archive's help, that the receipt lacks them. No pass runs at the same time.
+func (s *adder) awaitNew(files []file) {
+	for _, f := range files {
+		_, read := s.read[f]
+		alike := func(it catalogue.Item) bool {
+			return it.Size == f.size && (it.Time == f.time || it.Time == f.listedTime())
+		}
+		if !read && !s.gaveUp(f) && !slices.ContainsFunc(s.versions[f.name], alike) {
+			s.await(f)
+		}
+	}
+}
+
+// stopAwaiting is for the files of a scan that turn out to need no adding.
+func (s *adder) stopAwaiting(scan, stillLeft []file) {
+	stays := map[file]bool{}
+	for _, f := range stillLeft {
+		stays[f] = true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range scan {
+		if !stays[f] {
+			delete(s.left, f)
+		}
+	}
 }

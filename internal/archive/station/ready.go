@@ -46,7 +46,7 @@ type activity struct {
 // Files that share a name are added one pass after another, in the order given.
 func (s *adder) sort(files []file) (quiet []file, busy []error) {
 	now := s.env.Now()
-	left, taken, seen := map[file]sighting{}, map[string]bool{}, map[fileLocation]activity{}
+	taken, seen := map[string]bool{}, map[fileLocation]activity{}
 	for at, a := range s.activity {
 		if now.Sub(a.since) < longestQuiet { // it may have been added, and yet grow again
 			seen[at] = a
@@ -72,11 +72,9 @@ func (s *adder) sort(files []file) (quiet []file, busy []error) {
 		case !taken[f.name]:
 			quiet = append(quiet, f)
 		}
-		left[f], taken[f.name] = w, true
+		taken[f.name] = true
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.left, s.activity = left, seen
+	s.activity = seen
 	return quiet, busy
 }
 

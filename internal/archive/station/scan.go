@@ -25,7 +25,10 @@ const (
 	hashesSuffix = ".hashes"
 )
 
-var errChanged = errors.New("it changed while it was read")
+var (
+	errChanged     = errors.New("it changed while it was read")
+	errMovedInScan = errors.New("it was moved or deleted while its folder was listed; if it was only renamed, run the same command again")
+)
 
 // file is one state of a file at the station. It changes whenever the file does, as
 // far as the system shows without reading it.
@@ -88,7 +91,9 @@ func (s *adder) scan() (files []file) {
 				passOver = "failed" // it was asked for by name
 			}
 			switch reason := s.whyLeftOut(found{fileLocation{name, at}, filepath.Join(path, below), at == root}, exclusions); {
-			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
+			case errors.Is(err, fs.ErrNotExist) && (s.Watch || reason != nil): // gone since its folder was read, as a temporary file is
+			case errors.Is(err, fs.ErrNotExist):
+				s.trouble(fileLocation{name, at}, "failed", errMovedInScan)
 			case reason != nil:
 				s.trouble(fileLocation{name, at}, "skipped", reason)
 				if info != nil && info.IsDir() {
