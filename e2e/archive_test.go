@@ -75,10 +75,14 @@ func TestArchiveCommandsWithTheOriginGone(t *testing.T) {
 	number := func(chunk archiveLine) string {
 		return strings.TrimPrefix(strings.Split(chunk.Item, "-")[0], "stream/")
 	}
+	must(t, os.WriteFile(mp4+".part", content, 0o666))
 	report := archiveCommand(t, 0, "export", link, "--out", mp4, "--from", number(chunks[1]), "--to", number(chunks[4]))[0]
 	video, err := os.ReadFile(mp4)
 	if must(t, err); report.Written != 4 || report.Gaps != 0 || len(mediatest.Pictures(t, video)) != 4*30 {
 		t.Errorf("export: %+v, %d pictures", report, len(mediatest.Pictures(t, video)))
+	}
+	if kept, _ := os.ReadFile(mp4 + ".part"); !bytes.Equal(kept, content) {
+		t.Error("export has destroyed another program's file")
 	}
 
 	keepers[0].kill()

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,8 +31,8 @@ func newArchiveExport() *cobra.Command {
 		Short: "Write a span of the stream as one MP4 file, and report its gaps",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := os.Lstat(out); err == nil {
-				return fmt.Errorf("%s exists already", out)
+			if err := refuseExisting(out); err != nil {
+				return err
 			}
 			want, err := parseSpan(from, to)
 			if err != nil {
@@ -48,8 +50,9 @@ func newArchiveExport() *cobra.Command {
 					p.keepSentBy(telescope)
 				}
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
-				show, notes := chain.Part(p.items, numbers.clocks, order, new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items))
-				p.items, numbers.spare = show, spareAmong(p.items, show)
+				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
+				part := chain.PartOf(p.items, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, EverySender: oneTelescope})
+				p.items, numbers.spare = part.Show, spareAmong(p.items, part.Show)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")
 				} else if len(p.items) == 0 && oneTelescope {
@@ -59,8 +62,8 @@ func newArchiveExport() *cobra.Command {
 				}
 				p.doubts.Kept, _, _ = want.cut(p.doubts.Kept)
 				p.doubts.LeftOut, _, _ = want.cut(p.doubts.LeftOut)
-				doubt := p.reportNotes(append(notes, p.doubts.Notes()...), orderChosen)
-				return cmp.Or(p.export(out, numbers), doubt)
+				doubt := p.reportNotes(append(part.Notes, p.doubts.Notes()...), orderChosen)
+				return cmp.Or(p.export(out, numbers, part.Continues), doubt)
 			})
 		},
 	}
@@ -86,9 +89,10 @@ func (p *picked) keepSentBy(telescope string) {
 }
 
 // export writes the picked chunks, and reports as gaps the other numbers. It leaves out a chunk that is listed but cannot be fetched, and then fails.
-func (p *picked) export(out string, numbers numbering) (err error) {
-	partial := out + ".part"
-	file, err := os.Create(partial)
+// continues is as in chain.Part.
+func (p *picked) export(out string, numbers numbering, continues []bool) (err error) {
+	partial := filepath.Join(filepath.Dir(out), ".umbra-"+rand.Text()+".part")
+	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
@@ -105,18 +109,23 @@ func (p *picked) export(out string, numbers numbering) (err error) {
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	var written []chain.Place
+	hasLast := false
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)
 		return f
 	}, func(it catalogue.Item, f *fetched) error {
-		done += it.Size
+		add := mp4.Add
+		if continues[0] && hasLast {
+			add = mp4.Continue
+		}
+		continues, hasLast, done = continues[1:], f.err == nil, done+it.Size
 		if bar.set(done, total); f.err != nil {
 			p.fail(it.Path(), f.err)
 			return nil
 		}
 		written = append(written, it.Place())
-		return mp4.Add(it.Seq, f.Bytes())
+		return add(it.Seq, f.Bytes())
 	})
 	if err != nil {
 		return err
@@ -126,9 +135,13 @@ func (p *picked) export(out string, numbers numbering) (err error) {
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	if err := refuseExisting(out); err != nil { // another program may have taken the name meanwhile
+		return err
+	}
 	if err := os.Rename(partial, out); err != nil {
 		return err
 	}
+	lost := p.reportOmissions(mp4.Omissions())
 	if report.RateChanges > 0 {
 		fmt.Fprintf(p.cmd.ErrOrStderr(), "The sound's sample rate changes at chunk %d. A browser stops there or plays at the wrong pitch, so use mpv, or export the parts apart with --from and --to.\n", report.FirstRateChange)
 	}
@@ -139,5 +152,12 @@ func (p *picked) export(out string, numbers numbering) (err error) {
 		media.ExportReport
 	}{"done", out, gaps, report}, "%s: %v of video, %s, %s left out for want of a keyframe",
 		out, report.Length.Round(time.Second), count(gaps, "gap"), count(report.Skipped, "chunk"))
+	return lost
+}
+
+func refuseExisting(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
 	return nil
 }

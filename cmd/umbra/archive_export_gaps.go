@@ -41,7 +41,8 @@ func (n numbering) gaps(written []chain.Place) (gaps []gap) {
 		joined[at.Seq] = joins{isSent && (i == 0 || n.isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || n.isNextSecond(at, written[i+1]))}
 	}
 	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
-	joined[n.first-1], joined[n.last+1] = joins{after: n.spare[n.first]}, joins{before: n.spare[n.last]}
+	beginsLate := len(written) > 0 && written[0].SentLate() && written[0].Seq != numbers[0]
+	joined[n.first-1], joined[n.last+1] = joins{after: n.spare[n.first] || beginsLate}, joins{before: n.spare[n.last]}
 	last := n.first - 1
 	for _, seq := range numbers {
 		from := last + 1

@@ -6,18 +6,46 @@ import (
 	"strings"
 
 	"umbra/internal/stream/chain"
+	"umbra/internal/stream/media"
 )
 
 var noteTexts = map[chain.Kind]string{
-	chain.Fork:        "two origins had different pictures at once. The file has these, and then the other origin's",
+	chain.Fork:        "two origins had different pictures at once. The file has these, and the other origin's",
 	chain.Repeat:      "their pictures come twice. A recording was played again, or two origins that never met had different clocks",
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
 	chain.Late:        "not seen live: their sender brought them later. The file has them in their place",
-	chain.Displaced:   "left out, because another telescope stood in for theirs. Give its name to --telescope to export them",
+	chain.Displaced:   "left out, because another telescope or sender was on air in their place. Give their telescope's name to --telescope to export them",
 	chain.MaybeOffAir: "kept, because by their dates they were on air. But their origin had not heard of an end, and it is unknown how the two origins' clocks compared",
 	chain.MaybeOnAir:  "left out, because by their dates they were off air. But it is unknown how the two origins' clocks compared. 'umbra archive get LINK stream' fetches them",
+	chain.Unaccounted: "left out, because umbra could not find their place. Give these numbers to --from and --to, or fetch them with 'umbra archive get LINK stream'",
+	chain.NoKeyframe:  "left out, because they depend on pictures that the file lacks. If the archive has those, use an earlier --from, or --telescope",
+	leadingFrames:     "their first few frames are left out, because those depend on pictures from before the keyframe, which the file lacks",
+	noVideo:           "left out, because they hold no video",
+}
+
+// Only export has these kinds of note.
+const (
+	leadingFrames chain.Kind = "leading-frames"
+	noVideo       chain.Kind = "no-video"
+)
+
+var omissionKinds = map[media.Reason]chain.Kind{media.NoVideo: noVideo, media.NoKeyframe: chain.NoKeyframe, media.Leading: leadingFrames, media.OutOfOrder: chain.Unaccounted}
+
+var errUnaccounted = errors.New("the file was written, but lacks chunks that the archive has")
+
+// reportOmissions prints which frames of the show are not in the file. It returns an error if some could have been.
+func (p *picked) reportOmissions(omissions []media.Omission) (lost error) {
+	for _, o := range omissions {
+		kind := omissionKinds[o.Reason]
+		if kind == chain.Unaccounted {
+			lost = errUnaccounted
+		}
+		event := map[string]any{"event": kind, "from": o.From, "to": o.To, "chunks": o.To - o.From + 1, "frames": o.Frames}
+		p.flags.print(p.cmd, event, "chunks %d to %d: %s", o.From, o.To, noteTexts[kind])
+	}
+	return lost
 }
 
 // parseOrder reads --order. It reports whether the user has chosen one.
@@ -43,6 +71,8 @@ func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error)
 			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
 		case n.Kind == chain.MaybeOffAir:
 			doubt = errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it")
+		case n.Kind == chain.Unaccounted:
+			doubt = errUnaccounted
 		case n.Kind == chain.Rivals || n.Kind == chain.MaybeOnAir:
 			doubt = errors.New("the file was written, but lacks chunks that may have been on air")
 		}

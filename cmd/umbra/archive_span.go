@@ -64,11 +64,21 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 // cutWithLate is cut, and adds the seconds that senders brought later for the span's time. Their numbers are above all that was on air then.
 func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
 	inside, first, last = s.cut(show)
-	start, end := placeOf(show, s.first), placeOf(show, s.last)
-	if s.first == 0 && s.last == math.MaxUint64 || start.SentLate() || end.SentLate() {
-		return inside, first, last
+	if placeOf(show, s.first).SentLate() && uint64(len(inside)) == s.last-s.first+1 {
+		return inside, first, last // one unbroken stretch of late seconds, as a note names it
 	}
 	isLate := func(it catalogue.Item) bool { return it.Place().SentLate() }
+	for _, it := range show { // a late chunk's number does not say where it lies among the live ones, so its time stands for it
+		if it.Seq == s.first && isLate(it) {
+			s.first, s.from = 0, it.Time
+		}
+		if it.Seq == s.last && isLate(it) {
+			s.last, s.to = math.MaxUint64, it.Time
+		}
+	}
+	if s.first == 0 && s.last == math.MaxUint64 {
+		return s.cut(show)
+	}
 	inside, first, last = s.cut(slices.DeleteFunc(slices.Clone(show), isLate))
 	if len(inside) == 0 {
 		return nil, 0, 0

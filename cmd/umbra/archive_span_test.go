@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 func TestAnExportsSpanReachesIntoTheGapsAtItsEnds(t *testing.T) {
@@ -43,6 +45,31 @@ func TestASpanOfNumbersLeavesOutWhatTheOtherOriginSignedBeyondIt(t *testing.T) {
 	for _, it := range inside {
 		if place := chunk.PlaceOf(it.Seq); place < 8 || place > 12 || len(inside) != 10 {
 			t.Fatalf("the span from 8 to 12 has %d chunks of the two origins, and second %d among them", len(inside), place)
+		}
+	}
+}
+
+func TestASpanThatEndsAtALateChunkHasTheLiveOnesToo(t *testing.T) {
+	var show []catalogue.Item
+	numbers := map[uint32]string{}
+	for epoch, seconds := range [][]uint32{{1, 2, 5, 6, 9}, {3, 4, 7, 8}} {
+		for _, second := range seconds {
+			seq := chunk.Number(uint32(1+2*epoch), second)
+			file := &catalogue.File{Seq: seq, Time: int64(second) * int64(time.Second)}
+			file.Facts.Link = chain.Record{Late: epoch > 0, Tape: chain.TapeFor(seq, sent.ID{Tape: 7, Number: second}, 0)}.Link()
+			show, numbers[second] = append(show, catalogue.Item{File: file, Entry: &catalogue.Entry{}}), fmt.Sprint(seq)
+		}
+	}
+	for ends, want := range map[[2]uint32]string{{4, 0}: "456789", {4, 9}: "456789", {0, 3}: "123", {2, 7}: "234567", {4, 7}: "4567", {3, 4}: "34"} {
+		span, _ := parseSpan(numbers[ends[0]], numbers[ends[1]])
+		inside, first, last := span.cutWithLate(show)
+		inside, _ = chain.Show(inside)
+		got, written := "", []chain.Place{}
+		for _, it := range inside {
+			got, written = got+fmt.Sprint(it.Place().Sent().Number), append(written, it.Place())
+		}
+		if gaps := (numbering{first: first, last: last}).gaps(written); got != want || gaps != nil {
+			t.Errorf("the span %v has the seconds %q, and the gaps %v", ends, got, gaps)
 		}
 	}
 }

@@ -75,6 +75,11 @@ func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSourc
 	}
 	chunks := span.chunks
 	playable := s.availability.withoutUnavailable(r.Context(), archive, chunks)
+	ctx, cancel := context.WithTimeout(r.Context(), comparePicturesFor)
+	defer cancel()
+	listed := span.replayOf(playable, archive).Playable(ctx)
+	leftOut := slices.DeleteFunc(slices.Clone(playable), func(it catalogue.Item) bool { return listed[it.Seq] })
+	span.notes = append(span.notes, chain.NotesOn(chain.NoKeyframe, leftOut)...)
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(struct {
 		Chunks      int          `json:"chunks"`
@@ -123,6 +128,12 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 			return fmt.Errorf("no part of the show can be fetched: %w", client.ErrUnavailable)
 		}
 	}
+	span.replayOf(chunks, archive).ServeHTTP(w, r)
+	return nil
+}
+
+// replayOf returns the replay whose playlist is to have the given chunks.
+func (span shownSpan) replayOf(chunks []catalogue.Item, archive httpSource) play.Replay {
 	replay := play.Replay{Entries: span.whole, BreaksFrom: span.breaksFrom, Load: func(ctx context.Context, seq uint64) ([]byte, error) {
 		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
 		if i < 0 {
@@ -133,8 +144,7 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 		return data.Bytes(), err
 	}}
 	replay.Listed = append([]play.Entry{}, replayEntries(chunks)...) // an empty span lists nothing
-	replay.ServeHTTP(w, r)
-	return nil
+	return replay
 }
 
 // replayEntries leaves out chunks that hold no video, at which a player would stop. A show that has no video at all is listed whole.

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 )
 
@@ -32,5 +34,21 @@ func TestASegmentIsServedAfterAnotherOriginsHasTakenItsPlace(t *testing.T) {
 		if answer := get(name); answer.Code != want {
 			t.Errorf("%s gives %d, not %d", name, answer.Code, want)
 		}
+	}
+}
+
+func TestTheReplayNamesChunksThatItCannotDecode(t *testing.T) {
+	video := mediatest.Encoded(t, "-s 160x90")
+	rest, err := media.Parse(video)
+	must(t, err)
+	rest.Settings, rest.Break, rest.Video = nil, false, rest.Video[1:]
+	s := newSwarm(t, 3)
+	s.awaitViewers()
+	s.archived(s.show(1, video, s.keepers))
+	afterGap := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 4, Time: 1e18 + 3e9}, [][]byte{mediatest.Chunk(t, rest)})
+	s.origin.origin.Chunk(afterGap)
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, 4))
+	if said := s.request(s.origin.origin.Handler(), "/archive/show").Body.String(); !strings.Contains(said, `"notes":[{"kind":"no-keyframe","from":4,"to":4}]`) {
+		t.Errorf("the show is %s", said)
 	}
 }

@@ -213,7 +213,7 @@ func (rp Replay) listed(skip string) Replay {
 		_, skipped := slices.BinarySearch(numbers, strconv.FormatUint(e.Seq, 10))
 		return skipped
 	})
-	return rp
+	return rp.withoutStrays(0, len(rp.Entries))
 }
 
 // segmentName names a chunk's segment. The name says so if a stretch begins or ends with it only in the playlist.
@@ -241,15 +241,14 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		whole.indexes[e.Seq] = i
 	}
 	rp = whole.listed(r.URL.Query().Get("skip"))
-	rp = rp.withoutStrays(0, len(rp.Entries))
 	list := playlist{ended: true}
 	var entries []int // of the items
-	initURI, decodable, opening := "", false, 0
-	for i, e := range rp.Entries {
-		if decodable = e.Keyframe || decodable && rp.follows(i); !decodable {
+	initURI, opening := "", 0
+	for i, decodable := range rp.decodable() {
+		if !decodable {
 			continue
 		}
-		resumes := rp.resumes(i)
+		e, resumes := rp.Entries[i], rp.resumes(i)
 		if len(list.items) == 0 {
 			opening = i
 		}

@@ -125,3 +125,24 @@ func (rp Replay) upToNextRun(ctx context.Context, i int, c media.Content) media.
 	}
 	return c
 }
+
+// decodable says for each entry whether it has a keyframe, or follows one with no picture missing.
+func (rp Replay) decodable() []bool {
+	can := make([]bool, len(rp.Entries))
+	for i, e := range rp.Entries {
+		can[i] = e.Keyframe || i > 0 && can[i-1] && rp.follows(i)
+	}
+	return can
+}
+
+// Playable returns the numbers of the chunks that the playlist has. It leaves out the other listed ones for want of a keyframe.
+func (rp Replay) Playable(ctx context.Context) map[uint64]bool {
+	rp.read = map[uint64]media.Content{}
+	rp.joined = rp.joinFinder(ctx)
+	rp = rp.withoutStrays(0, len(rp.Entries)).listed("")
+	playable := map[uint64]bool{}
+	for i, can := range rp.decodable() {
+		playable[rp.Entries[i].Seq] = can
+	}
+	return playable
+}

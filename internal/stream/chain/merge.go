@@ -54,7 +54,7 @@ func (m *merger) add(r *run) {
 // noteUnaired names a chunk that is left out, unless withTapes will decide on it.
 func (m *merger) noteUnaired(s *second) {
 	if s.sent.IsZero() {
-		m.notes.add(Unaired, s.Seq)
+		m.leaveOut(s, Unaired)
 	}
 }
 

@@ -51,7 +51,7 @@ func (s *second) beginsWithin(other *second) bool {
 
 // mayDiffer reports whether two chunks that are no twins may be of different sources. Either no count links them, or it gives both the same first picture.
 func (s *second) mayDiffer(other *second) bool {
-	return !s.sameTelescope(other) && (s.reel.first != other.reel.first || s.reel == other.reel)
+	return !s.sameTape(other) && (s.reel.first != other.reel.first || s.reel == other.reel)
 }
 
 // beginsBefore reports whether the chunk's first picture comes before that of another run's chunk, by the counts and by the dates.
@@ -80,7 +80,9 @@ func withoutCovered(chosen []*second) (kept []*second) {
 		last := len(kept) - 1
 		switch {
 		case last >= 0 && n.beginsWithin(kept[last]) && n.end() <= kept[last].end():
+			n.accounted = true
 		case last >= 1 && kept[last].liesBetween(kept[last-1], n):
+			kept[last].accounted = true
 			kept[last] = n
 		default:
 			kept = append(kept, n)

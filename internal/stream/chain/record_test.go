@@ -112,7 +112,7 @@ func TestARunThatIsDatedBeforeLowerNumbersIsNamedUnlessItKnewThem(t *testing.T) 
 	expect(t, recorded(Record{After: chunk.Number(4, 0)}, stretches...), "wxyzabcd", "")
 	places := recorded(Record{}, stretches...)
 	expect(t, places, "wxyzabcd", "order-unknown abcd")
-	if show, _ := Part(places, ClocksOf(places), ByDate, nil); lettersOf(show) != "abcdwxyz" {
+	if show := PartOf(places, Options{Clocks: ClocksOf(places), Order: ByDate}).Show; lettersOf(show) != "abcdwxyz" {
 		t.Errorf("by date, the show is %s", lettersOf(show))
 	}
 }

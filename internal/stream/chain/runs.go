@@ -21,10 +21,14 @@ type second struct {
 	length time.Duration
 	slot   *slot
 	reel   reel
+	// accounted says that it is in the show, that its neighbours there have its pictures, or that a note says why it is left out.
+	accounted bool
 	// These are for a chunk from a sender.
 	sent      sent.ID
 	telescope uint32
 	inShow    bool
+	// competes says that it can displace the seconds of another sender of its own telescope, and be displaced by them.
+	competes bool
 }
 
 // A run is the chunks of one epoch.

@@ -24,13 +24,17 @@ const (
 	Rivals Kind = "rivals"
 	// Late is for a sender's seconds that came too late for viewers. They are in their place.
 	Late Kind = "not-seen-live"
-	// Displaced is for a sender's seconds that are left out, because another telescope stood in for that one.
+	// Displaced is for a sender's seconds that are left out, because another telescope, or another sender of theirs, was on air.
 	Displaced Kind = "displaced"
 	// MaybeOffAir is for chunks whose origin had not heard of an end, and whose clock was never compared for sure with the one that dated it.
 	// By their dates they were on air, so they are kept.
 	MaybeOffAir Kind = "maybe-off-air"
 	// MaybeOnAir is for such chunks that were off air by their dates. They are left out.
 	MaybeOnAir Kind = "maybe-on-air"
+	// NoKeyframe is for chunks of the show that cannot be decoded, because it lacks pictures that they depend on. Only one who reads them can tell.
+	NoKeyframe Kind = "no-keyframe"
+	// Unaccounted is for chunks that are left out for no known reason. That is a fault of this program.
+	Unaccounted Kind = "unaccounted"
 )
 
 // A Note names chunks for which the records do not give one plain show.
@@ -75,37 +79,57 @@ func Show[C Placed](chunks []C) ([]C, []Note) { return ShowWith(chunks, nil) }
 
 // ShowWith is Show for a caller that can read chunks.
 func ShowWith[C Placed](chunks []C, read Reader) ([]C, []Note) {
-	return Part(chunks, ClocksOf(chunks), ByNumber, read)
+	part := PartOf(chunks, Options{Clocks: ClocksOf(chunks), Read: read})
+	return part.Show, part.Notes
 }
 
-// Part is ShowWith for some of the chunks, with the clocks of all.
-func Part[C Placed](chunks []C, clocks Clocks, order Order, read Reader) (show []C, _ []Note) {
-	chosen, notes := showOf(placesOf(chunks), clocks, order, read)
-	for _, s := range chosen {
-		show = append(show, chunks[s.index])
+// Options say how PartOf puts a show together.
+type Options struct {
+	Clocks Clocks // of all the broadcast's chunks
+	Order  Order
+	Read   Reader // may be nil
+	// EverySender keeps the seconds of a sender that waited while another of its telescope was on air.
+	EverySender bool
+}
+
+// Part is the show that some of a broadcast's chunks make.
+type Part[C Placed] struct {
+	Show  []C
+	Notes []Note
+	// Continues says for each chunk of Show whether its pictures are known to go on from those of the one before.
+	Continues []bool
+}
+
+// PartOf is ShowWith for some of the chunks.
+func PartOf[C Placed](chunks []C, opt Options) Part[C] {
+	chosen, notes := showOf(placesOf(chunks), opt)
+	part := Part[C]{Notes: notes}
+	for i, s := range chosen {
+		part.Show, part.Continues = append(part.Show, chunks[s.index]), append(part.Continues, i > 0 && s.goesOnFrom(chosen[i-1]))
 	}
-	return show, notes
+	return part
 }
 
-func showOf(places []Place, clocks Clocks, order Order, read Reader) ([]*second, []Note) {
-	m := merger{finder: finder{read, map[[2]*second]bool{}}}
+func showOf(places []Place, opt Options) ([]*second, []Note) {
+	m := merger{finder: finder{opt.Read, map[[2]*second]bool{}}}
 	all := m.withUniqueNumbers(places)
-	runs := slices.DeleteFunc(runsOf(all, clocks), (*run).isSentLate)
+	runs := slices.DeleteFunc(runsOf(all, opt.Clocks), (*run).isSentLate)
 	keepTogether(runs)
-	if order == ByDate {
+	if opt.Order == ByDate {
 		slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.clock.root.began, b.clock.root.began) })
 	}
 	for i, r := range runs {
 		r.rank = i
-		if order == ByNumber && slices.ContainsFunc(runs[:i], r.mayPrecede) {
+		if opt.Order == ByNumber && slices.ContainsFunc(runs[:i], r.mayPrecede) {
 			m.notes = append(m.notes, Note{Unordered, r.first().Seq, r.last().Seq})
 		}
 		m.add(r)
 	}
-	chosen := m.withTapes(withoutCovered(choose(m.show)), all)
+	chosen := inDecodingOrder(m.withTapes(withoutCovered(choose(m.show)), all, opt.EverySender))
 	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
 		m.noteRepeats(chosen)
 	}
+	m.noteUnaccounted(chosen, all)
 	return chosen, m.notes
 }
 

@@ -12,10 +12,16 @@ import (
 // longest chunk and in its tape's order. One is left out only where the show has another source.
 
 // withTapes takes the show that the runs give, and all chunks.
-func (m *merger) withTapes(show []*second, all []second) []*second {
+func (m *merger) withTapes(show []*second, all []second, everySender bool) []*second {
 	tapes, best := tapesOf(show, all)
 	for _, tape := range tapes {
 		show = inTapeOrder(show, tape, best)
+		// A sender that has been on air waits while a newer one is. The dates of one that has not may be guesses, so all its seconds are kept.
+		aired := false
+		for _, s := range tape {
+			aired = aired || !s.run.late
+			s.competes = aired && !everySender
+		}
 	}
 	// If several telescopes have pictures for a hole, it goes to the one that was on air before it.
 	for _, tape := range tapes {
@@ -25,7 +31,7 @@ func (m *merger) withTapes(show []*second, all []second) []*second {
 		show = filled(show, tape, false)
 		for _, s := range tape {
 			if !s.inShow {
-				m.notes.add(Displaced, s.Seq)
+				m.leaveOut(s, Displaced)
 			} else if s.run.late {
 				m.notes.add(Late, s.Seq)
 			}
@@ -87,7 +93,7 @@ func inTapeOrder(show, tape []*second, best map[sent.ID]*second) (ordered []*sec
 // filled adds a tape's other seconds where the show has room for them. If onlyOnward, each must continue the one before it.
 func filled(show, tape []*second, onlyOnward bool) (full []*second) {
 	for _, n := range tape {
-		for len(show) > 0 && show[0] != n && (n.inShow || show[0].sent.Tape != n.sent.Tape && n.after(show[0]) >= 0) {
+		for len(show) > 0 && show[0] != n && (n.inShow || n.comesAfter(show[0], full)) {
 			full, show = append(full, show[0]), show[1:]
 		}
 		if n.inShow {
@@ -104,6 +110,27 @@ func filled(show, tape []*second, onlyOnward bool) (full []*second) {
 	return append(full, show...)
 }
 
+// comesAfter reports whether a second that is to be added belongs after next, which follows the chunks in before. The dates decide,
+// but where two senders of one telescope are both kept, neither interrupts the other.
+func (s *second) comesAfter(next *second, before []*second) bool {
+	if s.sameTape(next) {
+		return false
+	}
+	if len(before) > 0 && !s.yieldsTo(next) {
+		if last := before[len(before)-1]; s.followsAtOnce(last) {
+			return false
+		} else if next.followsAtOnce(last) {
+			return true
+		}
+	}
+	return s.after(next) >= 0
+}
+
+// followsAtOnce reports whether this is the next second of last's tape, with no pause between them.
+func (s *second) followsAtOnce(last *second) bool {
+	return s.continuesTape(last) && s.after(last) <= last.length+halfChunk
+}
+
 // after returns how much later than another chunk this one began. Clocks that have not met are taken to agree.
 func (s *second) after(other *second) time.Duration {
 	if s.run.hasMet(other.run) {
@@ -114,16 +141,22 @@ func (s *second) after(other *second) time.Duration {
 
 func (s *second) continuesTape(last *second) bool { return s.sent.Follows(last.sent) }
 
-func (s *second) sameTelescope(other *second) bool {
-	return !s.sent.IsZero() && !other.sent.IsZero() && s.telescope == other.telescope
+func (s *second) sameTape(other *second) bool {
+	return !s.sent.IsZero() && s.sent.Tape == other.sent.Tape
+}
+
+// yieldsTo reports whether the other chunk is of a source that can displace this one.
+func (s *second) yieldsTo(other *second) bool {
+	sameTelescope := !other.sent.IsZero() && s.telescope == other.telescope
+	return !sameTelescope || s.competes && other.competes && !s.sameTape(other)
 }
 
 // liesUnder reports whether another source's chunk, which began before this one, lasts to its middle.
 func (s *second) liesUnder(last *second) bool {
-	return !s.sameTelescope(last) && s.after(last)+s.length/2 < last.length
+	return s.yieldsTo(last) && s.after(last)+s.length/2 < last.length
 }
 
-// runsInto reports whether another source's chunk begins before this one's middle, or could not be decoded after it.
+// runsInto reports whether another source's chunk begins before this one's middle.
 func (s *second) runsInto(next *second) bool {
-	return !s.sameTelescope(next) && (next.after(s) < s.length/2 || !next.Keyframe)
+	return s.yieldsTo(next) && next.after(s) < s.length/2
 }

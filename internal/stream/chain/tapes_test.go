@@ -34,7 +34,7 @@ func tapeRun(epoch uint32, late bool, seconds string) (run []Place) {
 
 // tapeShow returns the show in the same words, with a star for each chunk that was not seen live, and how many chunks are displaced.
 func tapeShow(chunks []Place) (words string, displaced uint64) {
-	show, notes := showOf(chunks, clocksOf(chunks), ByNumber, nil)
+	show, notes := showOf(chunks, Options{Clocks: clocksOf(chunks)})
 	for _, s := range show {
 		word := fmt.Sprintf(" %c%d", cmp.Or(s.Sent().Tape, 'X'), s.Time.Sub(1e18).Round(time.Second)/time.Second)
 		if s.Count < 30 {

@@ -25,6 +25,8 @@ type slot struct {
 	// While a run is merged, position is the slot's index in the show, and taken is the last run that had it.
 	position int
 	taken    *run
+	// accounted says that one of its chunks is.
+	accounted bool
 }
 
 // add takes a twin. If it has more or fewer pictures than the others, only the longer stay.

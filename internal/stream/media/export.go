@@ -25,6 +25,7 @@ type Export struct {
 	begun        bool
 	sound        Audio // the last that the source had
 	report       ExportReport
+	ledger       ledger
 }
 
 // ExportFile is an empty file. Finish reads it back, to make room for the index.
@@ -50,7 +51,14 @@ type ExportReport struct {
 func NewExport(file ExportFile) *Export { return &Export{file: file} }
 
 // Add appends chunk seq. Numbers must rise within one epoch; those passed over are a gap.
-func (e *Export) Add(seq uint64, data []byte) error {
+func (e *Export) Add(seq uint64, data []byte) error { return e.add(seq, data, false) }
+
+// Continue is Add for a chunk whose pictures are known to go on from those of the last, though it may be of another run.
+func (e *Export) Continue(seq uint64, data []byte) error {
+	return e.add(seq, data, e.splicer.started && e.splicer.seq == e.last)
+}
+
+func (e *Export) add(seq uint64, data []byte, continues bool) error {
 	if e.begun && seq <= e.last && chunk.EpochOf(seq) == chunk.EpochOf(e.last) {
 		return fmt.Errorf("chunk %d was given after chunk %d", seq, e.last)
 	}
@@ -58,14 +66,24 @@ func (e *Export) Add(seq uint64, data []byte) error {
 	content, err := Parse(data)
 	if errors.Is(err, ErrNotMedia) {
 		e.report.Skipped++
+		e.ledger.omit(NoVideo, seq, 0)
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("chunk %d: %w", seq, err)
 	}
-	seg := e.splicer.Add(seq, content)
+	decoded := e.splicer.lineage
+	seg, left := e.splicer.add(seq, content, continues)
+	e.ledger.due += len(content.Video) - left.repeated
 	if seg == nil {
 		e.report.Skipped++
+		e.ledger.omit(e.ledger.whySkipped(content), seq, len(content.Video)-left.repeated)
 		return nil
+	}
+	if left.leading > 0 {
+		e.ledger.omit(Leading, seq, left.leading)
+	}
+	if seg.Break && !continues {
+		e.ledger.brokenOff = append(e.ledger.brokenOff, decoded)
 	}
 	if e.report.Written == 0 || seg.Break {
 		init, err := seg.Settings.Init()
@@ -111,10 +129,14 @@ func (e *Export) write(track *trackIndex, frames []Frame) error {
 	return err
 }
 
-// Finish writes the index, and reports on the file. It fails if no chunk could be written.
+// Finish writes the index, and reports on the file. It fails if no chunk could be written,
+// or if the index and the omissions do not add up to the pictures that it was given.
 func (e *Export) Finish() (ExportReport, error) {
 	if e.report.Written == 0 {
 		return e.report, fmt.Errorf("none of the %d chunks in that span starts with a keyframe of video", e.report.Skipped)
+	}
+	if len(e.video.sizes) != e.ledger.due {
+		return e.report, fmt.Errorf("the file has %d pictures, and should have %d", len(e.video.sizes), e.ledger.due)
 	}
 	e.video.finish()
 	e.audio.finish()

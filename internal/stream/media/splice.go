@@ -99,11 +99,25 @@ const spliceStart = 10 * Second
 // Add returns the segment for chunk seq, or nil if it cannot be decoded without chunks that are
 // missing. Numbers must rise.
 func (sp *Splicer) Add(seq uint64, c Content) *Segment {
+	seg, _ := sp.add(seq, c, false)
+	return seg
+}
+
+// dropped counts the pictures of a chunk that its segment lacks, by the reason.
+type dropped struct {
+	repeated int // the last segment had them
+	leading  int // see withoutLeading
+}
+
+// add is Add for a caller that may know that the chunk's pictures go on from the last one's, whatever its number and its flags say.
+func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left dropped) {
+	given := len(c.Video)
 	next := sp.started && chunk.Follows(sp.seq, seq)
 	// Two origins may have different pictures at one place, the same at two, or chunks that begin at different pictures.
 	if sp.started && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) && (c.Follows != 0 || c.BeginsWithin(sp.pictures) > 0) {
 		c, next = c.Beyond(sp.lineage)
 	}
+	left.repeated = given - len(c.Video)
 	lineage := sp.lineage.After(c.Video...)
 	if next && seq != sp.seq+1 {
 		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
@@ -113,16 +127,19 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		(c.Settings == nil || c.Settings.Equal(sp.source))
 	if !follows {
 		if c.Settings == nil {
-			return nil
+			return nil, left
 		}
-		c.Video = withoutLeading(c.Video)
+		if !continues || !c.Settings.Equal(sp.source) {
+			kept := withoutLeading(c.Video)
+			left.leading, c.Video = len(c.Video)-len(kept), kept
+		}
 		sp.resume(c)
 	}
 	seg := &Segment{Break: sp.started && !follows, Video: Shifted(c.Video, sp.shift)}
 	if follows {
 		seg.Hole = first - sp.end
 	}
-	return sp.accept(seq, lineage, seg, c.Audio)
+	return sp.accept(seq, lineage, seg, c.Audio), left
 }
 
 // Continue is Add for pictures that the caller has made to follow the last segment's, whatever is missing between the chunks.

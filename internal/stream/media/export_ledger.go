@@ -1,0 +1,58 @@
+//go:build !js
+
+package media
+
+import "slices"
+
+// Reason says why an Export has left pictures out.
+type Reason int
+
+// The reasons.
+const (
+	// NoVideo is for opaque chunks.
+	NoVideo Reason = iota
+	// NoKeyframe is for chunks that depend on pictures which the file lacks.
+	NoKeyframe
+	// Leading is for the few pictures of an open GOP that depend on those before its keyframe, which the file lacks.
+	Leading
+	// OutOfOrder is for chunks that go on from pictures which the file has, but were given after others had followed those.
+	OutOfOrder
+)
+
+// An Omission names chunks, and counts their pictures that are not in the file.
+type Omission struct {
+	Reason   Reason
+	From, To uint64
+	Frames   int
+}
+
+// ledger follows each picture that an Export is given.
+type ledger struct {
+	due       int // the pictures that the file must have
+	omissions []Omission
+	brokenOff []Lineage // what had been decoded at each break
+}
+
+func (l *ledger) omit(reason Reason, seq uint64, frames int) {
+	l.due -= frames
+	if n := len(l.omissions) - 1; n >= 0 && l.omissions[n].Reason == reason && l.omissions[n].To+1 == seq {
+		l.omissions[n].To = seq
+		l.omissions[n].Frames += frames
+		return
+	}
+	l.omissions = append(l.omissions, Omission{reason, seq, seq, frames})
+}
+
+func (l *ledger) whySkipped(c Content) Reason {
+	lineage := c.Follows
+	for _, f := range c.Video {
+		if c.Follows != 0 && slices.Contains(l.brokenOff, lineage) {
+			return OutOfOrder
+		}
+		lineage = lineage.After(f)
+	}
+	return NoKeyframe
+}
+
+// Omissions names the pictures that were given and are not in the file. One that two chunks both had is in it once.
+func (e *Export) Omissions() []Omission { return e.ledger.omissions }

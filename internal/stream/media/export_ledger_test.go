@@ -1,0 +1,56 @@
+package media_test
+
+import (
+	"slices"
+	"testing"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/media/mediatest"
+)
+
+func TestAnExportKeepsTheLeadingPicturesOfAnotherRunThatContinuesIt(t *testing.T) {
+	t.Parallel()
+	whole := mediatest.Encoded(t, "-bf 3 -g 24 -x264-params repeat-headers=1:open-gop=1:b-adapt=0")
+	first, err := media.Parse(whole)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second, key := first, 1+slices.IndexFunc(first.Video[1:], func(f media.Frame) bool { return f.IDR })
+	first.Video, second.Video, second.Audio = first.Video[:key], first.Video[key:], nil
+	want := mediatest.Pictures(t, whole)
+	for _, continues := range []bool{true, false} {
+		file := mediatest.TempFile(t)
+		export := media.NewExport(file)
+		export.Add(chunk.Number(3, 7), mediatest.Chunk(t, first))
+		if continues {
+			export.Continue(chunk.Number(1, 90), mediatest.Chunk(t, second))
+		} else {
+			export.Add(chunk.Number(1, 90), mediatest.Chunk(t, second))
+		}
+		if _, err := export.Finish(); err != nil {
+			t.Fatal(err)
+		}
+		got, named := mediatest.Pictures(t, mediatest.Contents(t, file)), export.Omissions()
+		afterGap := []media.Omission{{Reason: media.Leading, From: chunk.Number(1, 90), To: chunk.Number(1, 90), Frames: len(want) - len(got)}}
+		if continues && (!slices.Equal(got, want) || named != nil) || !continues && !slices.Equal(named, afterGap) {
+			t.Errorf("continuing: %v. The file has %d of %d pictures, and names %v", continues, len(got), len(want), named)
+		}
+	}
+}
+
+func TestAnExportTellsAChunkInTheWrongPlaceFromOneAfterAGap(t *testing.T) {
+	all := seconds(t)
+	needsFirst, needsUnknown := notKeyframe(all[1]), notKeyframe(all[1])
+	needsFirst.Follows, needsUnknown.Follows = media.Lineage(0).After(all[0].Video...), 1
+	export := media.NewExport(mediatest.TempFile(t))
+	for i, c := range []media.Content{all[0], all[2], needsFirst, needsUnknown} {
+		if err := export.Add(chunk.Number(uint32(1+i), 1), mediatest.Chunk(t, c)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, err := export.Finish()
+	if got := export.Omissions(); err != nil || len(got) != 2 || got[0].Reason != media.OutOfOrder || got[1].Reason != media.NoKeyframe || got[0].Frames != len(all[1].Video) {
+		t.Errorf("the omissions are %v (%v)", got, err)
+	}
+}
