@@ -58,6 +58,8 @@ func saveEdition(root *os.Root, content []byte, replace bool) error {
 		return nil
 	} else if err == nil && !replace {
 		return fmt.Errorf("%s holds another edition: choose another folder, or use --replace", root.Name())
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	return client.WriteWhole(root, edition.FileName, partialEdition, content)
 }
@@ -77,6 +79,9 @@ func (p *picked) download(dir string, replace bool) error {
 		if err := saveEdition(root, p.edition.File, replace); err != nil {
 			return err
 		}
+	}
+	if !p.fromLink() {
+		client.DateAsListed(p.cmd.Context(), p.Remote, p.items)
 	}
 	total := p.totalBytes()
 	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {

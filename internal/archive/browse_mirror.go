@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/net/invite"
 )
 
 // This file shows the archive as folders, which rclone and wget can mirror.
@@ -24,10 +24,20 @@ const mirrorSystem = "linux"
 const copyFolder = "/archive/copy/"
 
 // namesFor is client.Names for a reader that cannot be told of a doubt, so a version that only may be the newest does not get the plain name.
+// In a mirror, nor do two Unicode forms of one name, which rclone and the index take for the same. They are no versions
+// of each other, so no later date would tell a tool that the plain name had passed from one to the other.
 func namesFor(system string, items []catalogue.Item) []string {
 	items = slices.Clone(items)
-	for i := range items {
-		if items[i].Standing == catalogue.Unordered {
+	spellings, twoForms := map[string]string{}, map[string]bool{}
+	for _, it := range items {
+		normal := catalogue.NormalName(it.Path())
+		if earlier, found := spellings[normal]; found && earlier != it.Path() {
+			twoForms[normal] = true
+		}
+		spellings[normal] = it.Path()
+	}
+	for i, it := range items {
+		if it.Standing == catalogue.Unordered || system == mirrorSystem && twoForms[catalogue.NormalName(it.Path())] {
 			items[i].Standing = catalogue.Older
 		}
 	}
@@ -39,8 +49,20 @@ func childOf(path string, depth int) string { return strings.SplitAfter(path, "/
 
 func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") }
 
+// maySync reports whether a client may delete or replace its files to match the answer. rclone does that by pages of links too.
+func maySync(r *http.Request) bool {
+	return r.Method == methodPropfind || strings.HasPrefix(r.UserAgent(), "rclone/") && strings.HasSuffix(r.URL.Path, "/")
+}
+
+// ownFolder is the address of the files that no other broadcast answers at.
+func ownFolder(archive httpSource) string { return "/archive/of/" + broadcastID(archive) + "/" }
+
+func broadcastID(archive httpSource) string {
+	return invite.Link{Key: archive.Remote.Endpoint.Broadcast[:]}.ID()
+}
+
 // headOf dates a correction by when it took the name, since it may have the size and the time of the frame that it replaces.
-func headOf(it catalogue.Item) head { return head{it.Size, cmp.Or(it.ReplacedAt, it.Time)} }
+func headOf(it catalogue.Item) head { return head{it.Size, it.FileDate()} }
 
 func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) error {
 	s.writeFolder(w, r, slices.Values([]child{{name: "files/"}}))
@@ -48,14 +70,14 @@ func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) erro
 }
 
 // wholePage is page for a client that cannot be told of a doubt, so it refuses a list that may be short.
-// A client that syncs over WebDAV deletes and replaces files to match the list, so it gets only a current one.
+// A client that syncs deletes and replaces files to match the list, so it gets only a current one.
 func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Query) (*client.View, []catalogue.Item, catalogue.Page, error) {
 	view, items, page, err := s.page(r.Context(), archive, q)
 	switch {
 	case err != nil:
 	case view.MayBeShort:
 		err = client.ErrMayBeShort
-	case r.Method == methodPropfind && !view.Coverage.Current && !strings.HasPrefix(r.URL.Path, copyFolder):
+	case maySync(r) && !view.Coverage.Current && !strings.HasPrefix(r.URL.Path, copyFolder):
 		err = fmt.Errorf("%w. A sync could delete newer files, so use 'rclone copy --update' on %s, or 'umbra archive get'", client.ErrNotCurrent, copyFolder)
 	}
 	return view, items, page, err
@@ -125,6 +147,9 @@ func (s *browser) realFolder(r *http.Request, archive httpSource, folder string)
 }
 
 func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	if id := r.PathValue("broadcast"); id != "" && !strings.EqualFold(id, broadcastID(archive)) {
+		return failure{http.StatusConflict, fmt.Errorf("this peer has another broadcast, whose files are in %s", ownFolder(archive))}
+	}
 	if r.Method != methodPropfind && !strings.HasSuffix(r.URL.Path, "/") {
 		err := s.mirrorPath(w, r.WithContext(allowLag(r.Context())), archive)
 		if _, denied := errors.AsType[failure](err); !denied {
@@ -148,6 +173,8 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 		return err
 	} else if len(first) == 0 && path != "" {
 		return absent(view.Coverage, "folder")
+	} else if len(first) == 0 && maySync(r) && r.PathValue("broadcast") == "" {
+		return failure{http.StatusConflict, fmt.Errorf("this broadcast has no files, and a sync would empty the mirror of any other. If you do mean this one, use %s", ownFolder(archive))}
 	}
 	s.writeFolder(w, r, func(yield func(child) bool) {
 		for c, err := range childrenOf(r.Context(), view, folder) {

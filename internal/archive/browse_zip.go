@@ -66,7 +66,7 @@ func (s *browser) selection(w http.ResponseWriter, r *http.Request, archive http
 	// Windows' rules for names are the strictest, and they leave no backslash to climb out of a folder with.
 	for i, name := range namesFor("windows", items) {
 		var member io.Writer
-		if member, err = out.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Unix(0, items[i].Time).UTC()}); err == nil {
+		if member, err = out.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Unix(0, items[i].FileDate()).UTC()}); err == nil {
 			err = archive.Fetcher.Copy(r.Context(), member, items[i], nil)
 		}
 		abortIf(err)

@@ -239,7 +239,7 @@ func (p *pager) addRow(r row, name []row) error {
 	}
 	added := PageRow{Entry: e.place, File: int(r.file), Standing: standing}
 	if standing == "" || standing == Newest {
-		added.ReplacedAt = p.replacedAt(r, p.withWithdrawn)
+		added.ReplacedAt = p.records.replacedAt(r, p.withWithdrawn)
 	}
 	p.Rows = append(p.Rows, added)
 	return nil

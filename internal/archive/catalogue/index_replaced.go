@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ const replacedStep = int64(2 * time.Second)
 // A mirror fetches a file again only if its date has changed, or even only if it is later. So each version, and each
 // withdrawal that brings an earlier one back, gets a date later than any that the name has had.
 // all has the name's rows, newest first, with the withdrawn ones.
-func (p *pager) replacedAt(shown row, all []row) (date int64) {
+func (r *Records) replacedAt(shown row, all []row) (date int64) {
 	if !slices.ContainsFunc(all, func(other row) bool { return other.hash != shown.hash }) {
 		return 0
 	}
@@ -23,9 +24,34 @@ func (p *pager) replacedAt(shown row, all []row) (date int64) {
 	changes := int64(len(all) - 1)
 	for _, version := range all {
 		key := versionKey{version.hash, pathDigest(version.path())}
-		if decision, ok := p.records.withdrawals[key]; ok {
-			date, changes = max(date, int64(decision.Seq)), changes+1+int64(len(p.records.outranked[key]))
+		if decision, ok := r.withdrawals[key]; ok {
+			date, changes = max(date, int64(decision.Seq)), changes+1+int64(len(r.outranked[key]))
 		}
 	}
 	return min(date, math.MaxInt64-changes*replacedStep) + changes*replacedStep
+}
+
+// DateReplaced sets ReplacedAt as a Page does. The items must have all versions of their names, also the withdrawn ones, and may have some twice.
+func (r *Records) DateReplaced(items []Item) {
+	byName := map[[2]string][]int{}
+	for i, it := range items {
+		if name := [2]string{it.Entry.Telescope, it.Name}; !it.IsChunk() {
+			byName[name] = append(byName[name], i)
+		}
+	}
+	for _, indexes := range byName {
+		if len(indexes) == 1 {
+			continue
+		}
+		distinct := map[row]bool{}
+		for _, i := range indexes {
+			it := items[i]
+			distinct[row{key: keyOf(it.Path()), added: it.Entry.Added, time: it.Time, hash: startOf(it.Hash), at: Position{Run: uint64(it.Entry.run)}}] = true
+		}
+		rows := slices.Collect(maps.Keys(distinct))
+		date := r.replacedAt(rows[0], rows)
+		for _, i := range indexes {
+			items[i].ReplacedAt = date
+		}
+	}
 }

@@ -16,13 +16,13 @@ func TestEachDecisionGivesANameALaterDate(t *testing.T) {
 		}
 		var p pager
 		var records []*Entry
-		last := p.replacedAt(versions[0], versions)
+		last := p.records.replacedAt(versions[0], versions)
 		for i := range 5 {
 			decision := Withdrawal(correction, i%2 == 1)
 			decision.Seq = uint64(time.Duration(i+1) * time.Second)
 			records = append(records, Record(decision))
 			p.records.Note(records[i])
-			date := p.replacedAt(versions[(i+1)%2], versions)
+			date := p.records.replacedAt(versions[(i+1)%2], versions)
 			if date < last+replacedStep {
 				t.Errorf("decision %d moved the date from %v to %v", i+1, time.Duration(last), time.Duration(date))
 			}
@@ -32,7 +32,7 @@ func TestEachDecisionGivesANameALaterDate(t *testing.T) {
 		for _, i := range []int{2, 0, 4, 2, 3, 1, 4, 0} {
 			other.records.Note(records[i])
 		}
-		if date := other.replacedAt(versions[1], versions); date != last {
+		if date := other.records.replacedAt(versions[1], versions); date != last {
 			t.Errorf("in another order, and with repeats, the records give %v and not %v", time.Duration(date), time.Duration(last))
 		}
 	}

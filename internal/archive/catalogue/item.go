@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io/fs"
@@ -49,7 +50,7 @@ type Item struct {
 	// OrderUnknown, which Order sets, marks each of several versions of a name that may be the newest.
 	OrderUnknown bool
 	Standing     Standing // set by MarkVersions
-	// ReplacedAt, which only a Page sets, dates the newest version of a name that has had other bytes.
+	// ReplacedAt, which a Page and DateReplaced set, dates a name that has had several versions.
 	ReplacedAt int64
 
 	corrected int64 // by how much Time differs from the signed one
@@ -76,6 +77,9 @@ func (e *Entry) Items() []Item {
 
 // Path is the item's name in commands and events.
 func (it Item) Path() string { return it.Entry.Telescope + "/" + it.Name }
+
+// FileDate is the date of a file that has the item's plain name. Mirroring tools go by it to tell which of two versions is the newer.
+func (it Item) FileDate() int64 { return cmp.Or(it.ReplacedAt, it.Time) }
 
 // IsChunk reports whether the item is a second of the show, and not a telescope's file.
 func (it Item) IsChunk() bool { return it.Entry.Telescope == Stream }

@@ -86,6 +86,9 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 			entries = append(entries, e)
 		}
 		t := target{Item: items[i], name: name}
+		if name != filepath.FromSlash(plainName(system, t.Item)) {
+			t.ReplacedAt = 0 // no other bytes ever have a marked name
+		}
 		d.moveAside(system, t)
 		targets[e] = append(targets[e], t)
 	}
@@ -239,6 +242,9 @@ var ErrDiffers = errors.New("the file here has other bytes")
 // compare checks a file below root against an item.
 func compare(root *os.Root, name string, item catalogue.Item) error {
 	if info, err := root.Stat(name); err != nil {
+		if _, noLink := root.Readlink(name); noLink == nil && errors.Is(err, fs.ErrNotExist) {
+			return ErrDiffers // a link that leads nowhere now is still the owner's
+		}
 		return err
 	} else if !info.Mode().IsRegular() || info.Size() != item.Size {
 		return ErrDiffers
@@ -263,21 +269,35 @@ func (d *Download) settled(t target) bool {
 	dir, name := d.place(t)
 	err := compare(dir, name, t.Item)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace && d.CheckReplace == nil:
+	case errors.Is(err, fs.ErrNotExist):
 		return false
-	case err == ErrDiffers && d.Replace:
-		reason := d.CheckReplace(t.Item)
-		if reason == nil {
+	case err == ErrDiffers:
+		if err = d.mayReplace(t); err == nil {
 			return false
 		}
-		err = fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", err, reason)
-	case err == ErrDiffers:
-		err = fmt.Errorf("%w: move it away, or use --replace", err)
 	case err == nil:
 		d.Bytes.Add(t.Size)
+		// The name may have had other bytes since this file was written.
+		if info, err := dir.Stat(name); err == nil && t.ReplacedAt != 0 && catalogue.Nanos(info.ModTime()) < t.ReplacedAt {
+			dir.Chtimes(name, time.Time{}, time.Unix(0, t.ReplacedAt))
+		}
 	}
 	d.done(t, err)
 	return true
+}
+
+// mayReplace returns the reason, if any, to keep a file that has a target's name and other bytes.
+func (d *Download) mayReplace(t target) error {
+	if !d.Replace {
+		return fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
+	}
+	if d.CheckReplace == nil {
+		return nil
+	}
+	if reason := d.CheckReplace(t.Item); reason != nil {
+		return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
+	}
+	return nil
 }
 
 // write calls fill to complete a temporary file beside the target, and then renames it.
@@ -303,7 +323,7 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 		}
 		return err
 	}
-	dir.Chtimes(partial, time.Time{}, time.Unix(0, t.Time)) // some drives cannot; the bytes are what matters
+	dir.Chtimes(partial, time.Time{}, time.Unix(0, t.FileDate())) // some drives cannot; the bytes are what matters
 	if err := d.giveName(t, partial); err != nil {
 		return err
 	}
@@ -316,8 +336,8 @@ func (d *Download) giveName(t target, partial string) error {
 	naming := &d.naming[maphash.String(namingSeed, catalogue.FoldName(t.name))%uint64(len(d.naming))]
 	naming.Lock()
 	defer naming.Unlock()
-	// A disk that ignores case may have given the name to another item since it was found free.
-	if !d.Replace && compare(dir, name, t.Item) == ErrDiffers {
+	// Another program, or another item on a disk that ignores case, may have taken the name since it was checked.
+	if compare(dir, name, t.Item) == ErrDiffers && d.mayReplace(t) != nil {
 		dir.Remove(partial)
 		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
 	}

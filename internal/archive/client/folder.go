@@ -82,7 +82,7 @@ func (f *Folder) find(it catalogue.Item) error {
 		plain := plainName(system, it)
 		for _, name := range []string{plain, markedName(plain, it)} {
 			if !slices.Contains(tried, name) && f.compare(name, it) == nil {
-				if name == plain || it.Standing == catalogue.Older || it.Standing == catalogue.Unordered || plain != plainName(runtime.GOOS, it) || f.hasRival(plain) {
+				if name == plain || it.Standing == catalogue.Older || it.Standing == catalogue.Unordered || plain != plainName(runtime.GOOS, it) || f.hasRival(plain) || f.hasOtherForm(it) {
 					return nil
 				}
 				// Only the marked name has its bytes, so the plain name is wrong unless a later version has it.
@@ -124,6 +124,13 @@ func (f *Folder) compare(name string, it catalogue.Item) error {
 		}
 	}
 	return err
+}
+
+// hasOtherForm reports whether another of the items has this one's name in another Unicode form. A mirror then marks both.
+func (f *Folder) hasOtherForm(it catalogue.Item) bool {
+	return slices.ContainsFunc(f.items, func(other catalogue.Item) bool {
+		return other.Path() != it.Path() && catalogue.NormalName(other.Path()) == catalogue.NormalName(it.Path())
+	})
 }
 
 // hasRival reports whether the disk has a folder of that name, or something that some drives cannot tell from it.

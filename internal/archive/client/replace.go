@@ -45,11 +45,18 @@ func (r *Remote) ReplaceCheck(ctx context.Context) func(catalogue.Item) error {
 		if unknown != nil {
 			return fmt.Errorf("it may be a newer version, since %w", unknown)
 		}
-		if slices.ContainsFunc(versions.Items, func(v catalogue.Item) bool { return v.Hash == it.Hash && v.Standing == catalogue.Older }) {
+		if versions.outrank(it) {
 			return errHasNewer
 		}
 		return nil
 	}
+}
+
+// outrank reports whether another version has, or may have, an item's name. A withdrawn one can only if all are withdrawn.
+func (s Selection) outrank(it catalogue.Item) bool {
+	versions := slices.Concat(s.Items, s.Withdrawn)
+	i := slices.IndexFunc(versions, func(v catalogue.Item) bool { return v.Path() == it.Path() })
+	return i >= 0 && (versions[i].Hash != it.Hash || versions[i].OrderUnknown)
 }
 
 // CopiesIn yields each of the items that a Download has left in a folder, with the name that it has there.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
@@ -57,6 +58,7 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 		}
 	}
 	s.Coverage.ReadAt = task.Of(ctx).Wall()
+	s.Records.DateReplaced(all)
 	all = slices.DeleteFunc(all, func(it catalogue.Item) bool {
 		withdrawn := s.Records.Withdrawn(it)
 		if withdrawn && matcher.Matches(it) {
@@ -87,23 +89,52 @@ func MarkReplaced(ctx context.Context, index Searcher, filter catalogue.Filter, 
 	if err != nil {
 		return
 	}
-	type version struct {
-		path string
-		hash [sha256.Size]byte
-	}
 	byHash := slices.DeleteFunc(slices.Clone(items), func(it catalogue.Item) bool { return !matcher.WantsByHash(it) })
-	standings := map[version]catalogue.Standing{}
-	for _, names := range otherVersions(catalogue.Filter{}, byHash) {
+	listed := listedVersions(ctx, index, byHash)
+	for i, it := range items {
+		v := listed[versionOf(it)]
+		items[i].ReplacedAt = max(it.ReplacedAt, v.ReplacedAt)
+		if v.Standing == catalogue.Older || v.Standing == catalogue.Unordered {
+			items[i].Standing = v.Standing
+		}
+	}
+}
+
+// datesTimeout is how long DateAsListed waits for the list.
+const datesTimeout = 5 * time.Second
+
+// DateAsListed gives the files of a receipt or an edition the ReplacedAt that the archive's list has. One that is
+// not listed as the newest may be a correction all the same, so it is dated by when it was added.
+func DateAsListed(ctx context.Context, index Searcher, items []catalogue.Item) {
+	ctx, cancel := task.WithTimeout(ctx, datesTimeout)
+	defer cancel()
+	listed := listedVersions(ctx, index, items)
+	for i, it := range items {
+		if v, found := listed[versionOf(it)]; found && v.Standing != catalogue.Older {
+			items[i].ReplacedAt = v.ReplacedAt
+		} else if !it.IsChunk() {
+			items[i].ReplacedAt = max(it.FileDate(), it.Entry.Added)
+		}
+	}
+}
+
+type version struct {
+	path string
+	hash [sha256.Size]byte
+}
+
+func versionOf(it catalogue.Item) version { return version{it.Path(), it.Hash} }
+
+// listedVersions returns those that it can find of the items' names.
+func listedVersions(ctx context.Context, index Searcher, items []catalogue.Item) map[version]catalogue.Item {
+	listed := map[version]catalogue.Item{}
+	for _, names := range otherVersions(catalogue.Filter{}, items) {
 		versions, _ := List(ctx, index, names)
 		for _, it := range versions {
-			standings[version{it.Path(), it.Hash}] = it.Standing
+			listed[versionOf(it)] = it
 		}
 	}
-	for i, it := range items {
-		if standing := standings[version{it.Path(), it.Hash}]; standing == catalogue.Older || standing == catalogue.Unordered {
-			items[i].Standing = standing
-		}
-	}
+	return listed
 }
 
 // maxAskedByName files are looked up again by their names. For more, all that match the rest of the filter are read.

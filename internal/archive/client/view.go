@@ -46,9 +46,13 @@ const maxSuccessors = 3
 
 // OwnView is the view of a peer that has a catalogue. While that is far behind, it is a keeper's.
 func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rpc.SyncState) (*View, error) {
+	heads := own.Heads()
 	if !own.LostEntries() {
-		v := &View{remote: r, kept: own.Heads(), page: func(_ context.Context, q catalogue.Query) (catalogue.Page, error) { return own.Page(q) }}
-		if err := v.searchBeyond(ctx, state, own.Heads(), rpc.MaxExtraBytes); err != errFarBehind {
+		v := &View{remote: r, kept: heads, page: func(_ context.Context, q catalogue.Query) (catalogue.Page, error) {
+			q.AsOf = &heads // so that the page fails if damage has shortened the catalogue since
+			return own.Page(q)
+		}}
+		if err := v.searchBeyond(ctx, state, heads, rpc.MaxExtraBytes); err != errFarBehind {
 			return v, err
 		}
 	}

@@ -10,11 +10,12 @@ import (
 
 // answerList gives a page of files. A query with no limit and no count asks only how far the catalogue goes.
 func (n *server) answerList(ctx context.Context, _ rpc.Contact, q catalogue.Query) (reply rpc.ListReply, err error) {
+	state, heads := n.Freshness.SyncState(nil), n.Catalogue.Heads() // first, since damage may be found at any time
 	if n.Catalogue.LostEntries() {
 		return reply, errors.New("damage has cost this peer's catalogue some entries")
 	}
 	if q.Limit == 0 && !q.Count {
-		return rpc.ListReply{SyncState: n.Freshness.SyncState(nil), Heads: n.Catalogue.Heads()}, nil
+		return rpc.ListReply{SyncState: state, Heads: heads}, nil
 	}
 	if reply.Page, err = n.Catalogue.Page(q); err != nil {
 		return reply, err

@@ -1,0 +1,181 @@
+package archive_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
+	"umbra/internal/base/disk"
+)
+
+func (s *swarm) askAsRclone(page http.Handler, method, path string) *httptest.ResponseRecorder {
+	reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(s.t.Context(), method, path, nil)
+	request.Header.Set("User-Agent", "rclone/v1.60")
+	page.ServeHTTP(reply, request)
+	return reply
+}
+
+func (s *swarm) reader() *archive.Client {
+	reader, err := archive.Dial(s.t.Context(), s.link, nil, "")
+	must(s.t, err)
+	s.t.Cleanup(func() { reader.Close() })
+	return reader
+}
+
+func (s *swarm) listedFiles() []catalogue.Item {
+	items, err := s.list(s.link)
+	must(s.t, err)
+	return items
+}
+
+func (s *swarm) withdrawBytes(content []byte) {
+	withdrawal := archive.Curation{Withdraw: true, Filters: []catalogue.Filter{{Wanted: []string{fmt.Sprintf("%x", sha256.Sum256(content))}}}}
+	must(s.t, archive.CurateAtOrigin(s.t.Context(), s.origin.cfg.Dir, withdrawal, func(station.AddEvent) {}))
+}
+
+func TestAViewGivesNoLessOnceDamageHasShortenedItsCatalogue(t *testing.T) {
+	s := newSwarm(t, 3)
+	for _, name := range []string{"first", "rotten", "third"} {
+		s.add(map[string][]byte{name: noise(10)})
+	}
+	reader, dir := s.reader(), t.TempDir()
+	must(t, os.CopyFS(filepath.Join(dir, "catalogue"), os.DirFS(filepath.Join(s.origin.cfg.Dir, archive.Folder, "catalogue"))))
+	own, err := catalogue.Open(disk.Dir(dir), reader.Endpoint.Broadcast, func() int64 { return math.MaxInt64 })
+	must(t, err)
+	view, err := reader.OwnView(t.Context(), own, rpc.SyncState{})
+	must(t, err)
+	logs, _ := filepath.Glob(filepath.Join(dir, "catalogue", "*.log"))
+	for _, log := range logs {
+		data, err := os.ReadFile(log)
+		must(t, err)
+		must(t, os.WriteFile(log, bytes.Replace(data, []byte("rotten"), []byte("sotten"), 1), 0o600))
+	}
+	if own.Check() == nil {
+		t.Fatal("the catalogue is not damaged")
+	}
+	if items, _, err := view.Page(t.Context(), catalogue.Query{Limit: 10}); err != nil || len(items) != 3 {
+		t.Errorf("the view gives %d of 3 files (%v)", len(items), err)
+	}
+}
+
+func TestASyncIsNotGivenAnotherBroadcastsList(t *testing.T) {
+	s := newSwarm(t, 3)
+	page, own := s.origin.origin.Handler(), "/archive/of/"+s.link.ID()+"/"
+	s.await("the broadcast's own address gives a list", func() bool { return s.askAsRclone(page, "PROPFIND", own).Code == http.StatusMultiStatus })
+	refuses := func(folder string) {
+		if reply := s.askAsRclone(page, "PROPFIND", folder); reply.Code != http.StatusConflict || !strings.Contains(reply.Body.String(), own) {
+			t.Errorf("%s gives %d: %s", folder, reply.Code, reply.Body)
+		}
+	}
+	refuses("/archive/files/")
+	refuses("/archive/copy/")
+	s.addFrame(1000)
+	refuses("/archive/of/another/")
+	if reply := s.request(page, own+frame); reply.Body.Len() != 1000 {
+		t.Errorf("the file gives %d: %s", reply.Code, reply.Body)
+	}
+}
+
+func TestRcloneGetsNoPageOfLinksToSyncWithUnlessTheListIsCurrent(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.stop()
+	page := s.keepers[0].peer.Handler()
+	s.await("the files can be copied", func() bool { return s.askAsRclone(page, "GET", "/archive/copy/east/").Code == http.StatusOK })
+	if reply := s.askAsRclone(page, "GET", frameFolder); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("the folder gives %d", reply.Code)
+	}
+}
+
+func TestAWithdrawnVersionNeverReplacesALaterOne(t *testing.T) {
+	s := newSwarm(t, 3)
+	wrong, right, reader := noise(10), noise(10), s.reader()
+	s.add(map[string][]byte{"flat": wrong})
+	first := s.listedFiles()[0]
+	s.add(map[string][]byte{"flat": right})
+	second := s.listedFiles()[0]
+	for _, content := range [][]byte{wrong, right} {
+		s.withdrawBytes(content)
+		if check := reader.ReplaceCheck(t.Context()); check(first) == nil || check(second) != nil {
+			t.Errorf("the first version gives %v, and the second %v", check(first), check(second))
+		}
+	}
+}
+
+func TestAFetchedFileHasTheDateThatMirrorsGoBy(t *testing.T) {
+	s := newSwarm(t, 3)
+	wrong, right, reader, dir := noise(10), noise(10), s.reader(), t.TempDir()
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	for step, change := range []func(){
+		func() { s.add(map[string][]byte{"flat": right}) },
+		func() { s.add(map[string][]byte{"flat": wrong}); s.withdrawBytes(wrong) }, // so the folder has the right bytes already
+		func() { s.add(map[string][]byte{"flat": noise(10)}) },
+	} {
+		change()
+		items := s.listedFiles()
+		(&client.Download{Fetcher: reader.Fetcher, Root: root, Timeout: client.DownloadTimeout, Done: func(_ catalogue.Item, _ string, err error) { must(t, err) }}).Run(t.Context(), items)
+		info, err := root.Stat(items[0].Path())
+		must(t, err)
+		fromReceipt := items[0].Entry.Items()
+		client.DateAsListed(t.Context(), reader, fromReceipt)
+		listed := s.syncList(s.origin.origin.Handler()).Body.String()
+		for _, date := range []time.Time{info.ModTime(), time.Unix(0, fromReceipt[0].FileDate())} {
+			if !regexp.MustCompile(`\./flat<.*` + date.UTC().Format(http.TimeFormat)).MatchString(listed) {
+				t.Errorf("after step %d the file is of %v, and mirrors get %s", step, date, listed)
+			}
+		}
+	}
+}
+
+func TestAMirrorHasBothOfTwoNamesThatDifferOnlyInTheirUnicodeForm(t *testing.T) {
+	const composed, apart = "\u00c4", "A\u0308"
+	s := newSwarm(t, 3)
+	for _, letter := range []string{composed, apart} {
+		s.add(map[string][]byte{letter + "/in": []byte("in " + letter), letter + ".fits": []byte(letter)})
+	}
+	page, dir := s.origin.origin.Handler(), t.TempDir()
+	mirrored := map[string]string{} // by the normal name, as rclone compares them
+	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
+		body := s.request(page, "/archive/files/"+todo[0]).Body.String()
+		if name, _ := url.PathUnescape(todo[0]); name != "" && !strings.HasSuffix(name, "/") {
+			mirrored[catalogue.NormalName(name)] = body
+			must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o777))
+			must(t, os.WriteFile(filepath.Join(dir, name), []byte(body), 0o666))
+		}
+		for _, link := range regexp.MustCompile(`href="(.*?)"`).FindAllStringSubmatch(body, -1) {
+			todo = append(slices.Clip(todo), todo[0]+link[1])
+		}
+	}
+	if len(mirrored) != 4 {
+		t.Errorf("the mirror has %q", mirrored)
+	}
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	items := s.listedFiles()
+	folder := client.NewFolder(root, items)
+	folder.Current = true
+	for _, it := range items {
+		if err := folder.Verify(it); err != nil {
+			t.Errorf("%+q: %v", it.Path(), err)
+		}
+	}
+}
