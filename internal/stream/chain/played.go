@@ -36,13 +36,25 @@ func (p *Played) Covers(c *chunk.Chunk, later time.Duration) bool {
 	case c.Run != p.Newest().Run:
 		return later < halfChunk || later < maxApart && p.hasTwin(c)
 	case chunk.EpochOf(next.Seq) == chunk.EpochOf(last.Seq):
-		return false
+		return slices.ContainsFunc(p.chunks[:], func(old *chunk.Chunk) bool { return old != nil && goesBackTo(c, old) })
 	case beginsWithin(c, p.Newest()):
 		return true
 	case next.InDoubt(last):
 		return p.hasTwin(c)
 	}
 	return next.Repeats(last) || !next.CountsLike(last) && next.Time.Sub(last.Time) < maxApart && p.hasTwin(c)
+}
+
+// goesBackTo reports whether c begins a second again that another run has given the viewer. That happens when an origin
+// cuts to a telescope which the other had on air, since it starts from that telescope's last keyframe.
+func goesBackTo(c, old *chunk.Chunk) bool {
+	if c.Run != old.Run || chunk.EpochOf(c.Seq) == chunk.EpochOf(old.Seq) {
+		return false
+	}
+	if id, had := RecordOf(c.Link).Tape.Second(c.Seq), RecordOf(old.Link).Tape.Second(old.Seq); !id.IsZero() && !had.IsZero() {
+		return id == had
+	}
+	return c.Time.Sub(old.Time).Abs() < halfChunk && media.EachPicture(c.Bytes())[0] == media.EachPicture(old.Bytes())[0]
 }
 
 // hasTwin reports whether just one of the chunks has the pictures of c. If several do, as with a title card, the sound decides.

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
 )
 
 // picturesFrom returns a chunk that has the source's pictures from one to before another. There are ten a second.
@@ -28,6 +29,27 @@ func TestAViewerDropsTheRestOfASecondThatTheOtherOriginCutInTwo(t *testing.T) {
 	}{{16, 20, true}, {19, 20, true}, {18, 30, true}, {20, 30, false}} {
 		if got := played.Covers(picturesFrom(chunk.Number(2, 23), c.from, c.to), 0); got != c.covered {
 			t.Errorf("after pictures 10 to 19, those from %d to %d are dropped: %v", c.from, c.to-1, got)
+		}
+	}
+}
+
+func TestAViewerDropsASecondThatTheNewRunGoesBackTo(t *testing.T) {
+	for _, fromSender := range []bool{false, true} {
+		second := func(seq uint64, number, pictures int) *chunk.Chunk {
+			c := picturesFrom(seq, 10*number, 10*number+pictures)
+			if fromSender {
+				c.Link = Record{Tape: TapeFor(seq, sent.ID{Tape: 1, Number: uint32(number)}, 0)}.Link()
+			}
+			return c
+		}
+		var played Played
+		played.Add(second(chunk.Number(1, 21), 1, 10))
+		played.Add(second(chunk.Number(1, 22), 2, 6))
+		played.Add(picturesFrom(chunk.Number(2, 23), 126, 130)) // of another telescope
+		for number, covered := range map[int]bool{1: true, 2: true, 3: false} {
+			if got := played.Covers(second(chunk.Number(2, 24), number, 10), 0); got != covered {
+				t.Errorf("from a sender: %v. Second %d is dropped: %v", fromSender, number, got)
+			}
 		}
 	}
 }
