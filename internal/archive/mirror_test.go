@@ -179,3 +179,23 @@ func TestAMirrorHasBothOfTwoNamesThatDifferOnlyInTheirUnicodeForm(t *testing.T) 
 		}
 	}
 }
+
+func TestDamageToAVersionThatIsTheNewestAgainIsNotTakenForANewerOne(t *testing.T) {
+	s := newSwarm(t, 3)
+	right, dir := noise(10), t.TempDir()
+	for _, content := range [][]byte{right, noise(10), right} {
+		s.add(map[string][]byte{"flat": content})
+		for _, err := range s.getInto(dir, s.link) {
+			must(t, err)
+		}
+	}
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	items := s.listedFiles()
+	sameFile(t, filepath.Join(dir, items[0].Path()), right)
+	must(t, root.WriteFile(items[0].Path(), noise(10), 0o666))
+	if err := client.NewFolder(root, items).Verify(items[0]); err != client.ErrDiffers {
+		t.Errorf("the check gives %v", err)
+	}
+}

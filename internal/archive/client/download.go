@@ -80,7 +80,8 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 	var entries []*catalogue.Entry
 	targets := map[*catalogue.Entry][]target{}
 	system := systemOf(d.Root)
-	for i, name := range namesOn(system, items) {
+	names := namesOn(system, items)
+	for i, name := range names {
 		e := items[i].Entry
 		if targets[e] == nil {
 			entries = append(entries, e)
@@ -91,6 +92,13 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		}
 		d.moveAside(system, t)
 		targets[e] = append(targets[e], t)
+	}
+	taken := slices.Sorted(slices.Values(names))
+	for i, name := range names {
+		marked := filepath.FromSlash(markedName(plainName(system, items[i]), items[i]))
+		if _, isTaken := slices.BinarySearch(taken, marked); !isTaken && items[i].ReplacedAt != 0 {
+			d.moveBack(items[i], marked, name)
+		}
 	}
 	group := task.NewGroup(ctx)
 	group.SetLimit(maxEntries)
@@ -221,6 +229,17 @@ func (d *Download) moveAside(system string, t target) {
 	// An item that was older, and then the newest again, is already under both names.
 	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || compare(d.Root, t.name, t.Item) == nil {
 		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
+	}
+}
+
+// moveBack undoes moveAside for a version that is the newest again. A copy under the marked name would tell Folder that it has been replaced.
+func (d *Download) moveBack(it catalogue.Item, marked, name string) {
+	if compare(d.Root, marked, it) != nil {
+		return
+	}
+	err := compare(d.Root, name, it)
+	if err == nil || errors.Is(err, fs.ErrNotExist) || err == ErrDiffers && d.mayReplace(target{Item: it}) == nil {
+		d.Root.Rename(marked, name) // if it fails, the item is fetched again
 	}
 }
 

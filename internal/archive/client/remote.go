@@ -172,8 +172,19 @@ func (r *Remote) greet(ctx context.Context) error {
 			return errors.Join(ctx.Err(), ErrNobody)
 		}
 		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
-		r.Suggest(r.Network.Keepers()...)
+		r.returnToLink()
 	}
+}
+
+// returnToLink puts the link's keepers first, without the keys that they have had. One that has a new disk has another key.
+func (r *Remote) returnToLink() {
+	linked := r.Network.Keepers()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	contacts := slices.Concat(linked, slices.DeleteFunc(r.contacts, func(known rpc.Contact) bool {
+		return slices.ContainsFunc(linked, func(c rpc.Contact) bool { return c.Addr == known.Addr })
+	}))
+	r.contacts = contacts[:min(len(contacts), maxContacts)]
 }
 
 // otherVersion reports whether a peer runs an earlier or a later umbra, which says more than another's silence.

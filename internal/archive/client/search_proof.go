@@ -71,10 +71,13 @@ func (c *logCopy) drop() {
 // confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
 func (s *search) confirm(ctx context.Context) error {
 	copied, timeout := &s.logs, cmp.Or(s.Timeout, searchTimeout)
-	if s.progress.compared {
+	// With no origin to ask, only the logs can confirm what is known to lie beyond the second host.
+	needsLogs := s.origin == nil && (s.shown.Ahead(s.progress.agreed) || s.lacksEntriesAt(s.progress.agreed))
+	brief := s.progress.compared && !needsLogs
+	if brief {
 		copied = new(logCopy) // one keeper is a little ahead, as another will be next time
 	}
-	if s.progress.compared || s.settled(true) {
+	if brief || s.settled(true) {
 		timeout = min(timeout, namedTimeout)
 	}
 	s.followLogs(copied)
@@ -99,6 +102,11 @@ func (s *search) confirm(ctx context.Context) error {
 		return archived.ErrOneKeepersWord
 	}
 	return nil
+}
+
+// lacksEntriesAt reports whether a checkpoint, or an earlier list, has entries beyond the given ones.
+func (s *search) lacksEntriesAt(heads catalogue.Heads) bool {
+	return s.floor.Ahead(heads) || slices.ContainsFunc(s.checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Heads.Ahead(heads) })
 }
 
 // isConfirmed reports whether nothing rests on one keeper's word, but for entries that came after the origin had confirmed the list.
