@@ -134,7 +134,7 @@ func TestAResearcherFindsMirrorsAndVerifiesFramesWithTheOriginOff(t *testing.T) 
 	archiveText(t, "get", published.Link, "--out", fetched)
 	all, byRclone, byWget := t.TempDir(), t.TempDir(), t.TempDir()
 	archiveText(t, "get", link, "--out", all)
-	o.tool(byRclone, "rclone", "copy", "--http-url", o.keepers[0].HTTP+"/archive/files/", ":http:", ".")
+	o.tool(byRclone, "rclone", "copy", "--http-url", o.keepers[0].HTTP+"/archive/copy/", ":http:", ".")
 	o.tool(byWget, "wget", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=2", viewer.HTTP+"/archive/files/")
 	for _, n := range append(o.keepers, viewer) {
 		n.kill()

@@ -6,7 +6,7 @@
 
 **Cause.** The mirror's address named no broadcast, and the new one's empty list was current.
 
-**Fix.** The manual now gives `/archive/of/ID/`, at which no other broadcast answers. The old address refuses rclone a list with no files, and names the new one.
+**Fix.** No other broadcast answers at the new address `/archive/of/ID/`, which the Archive page links to and the manual gives for unattended syncs. The old address refuses rclone a list with no files, and names the new one.
 
 **Other options and wrong turns.** Refusing every sync at the old address would have stopped all working mirrors. rclone says nothing of what its mirror holds, so the peer cannot tell which broadcast it means.
 
