@@ -62,7 +62,7 @@ func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, httpSource) error{
 		"link": s.link, "items": s.items, "file/{sum}/{name...}": s.file, "replay/": s.replay, "show": s.show,
 		"moments": s.moments, "preview/{sum}/{name...}": s.preview, "selection.zip": s.selection,
-		"{$}": s.top, "files/{path...}": s.mirror, "copy/{path...}": s.mirror, "of/{broadcast}/{path...}": s.mirror,
+		"{$}": s.top, "of/{$}": s.toOwnFolder, "files/{path...}": s.mirror, "copy/{path...}": s.mirror, "of/{broadcast}/{path...}": s.mirror,
 		"edition/{id}/{path...}": s.mirrorEdition,
 	} {
 		handle := func(plain http.ResponseWriter, r *http.Request) {

@@ -69,6 +69,15 @@ func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) erro
 	return nil
 }
 
+// toOwnFolder leads a person to the address to give rclone. rclone itself must not follow it, since it names no broadcast.
+func (s *browser) toOwnFolder(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	if maySync(r) {
+		return failure{http.StatusConflict, fmt.Errorf("use %s", ownFolder(archive))}
+	}
+	http.Redirect(w, r, ownFolder(archive), http.StatusFound)
+	return nil
+}
+
 // wholePage is page for a client that cannot be told of a doubt, so it refuses a list that may be short.
 // A client that syncs deletes and replaces files to match the list, so it gets only a current one.
 func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Query) (*client.View, []catalogue.Item, catalogue.Page, error) {

@@ -62,12 +62,13 @@ func (s *browser) selection(w http.ResponseWriter, r *http.Request, archive http
 		return nil
 	}
 	http.NewResponseController(w).Flush()
-	out := zip.NewWriter(w)
+	out, reader := zip.NewWriter(w), archive.Fetcher.Open(r.Context(), items[0], nil)
 	// Windows' rules for names are the strictest, and they leave no backslash to climb out of a folder with.
 	for i, name := range namesFor("windows", items) {
 		var member io.Writer
 		if member, err = out.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Unix(0, items[i].FileDate()).UTC()}); err == nil {
-			err = archive.Fetcher.Copy(r.Context(), member, items[i], nil)
+			reader.TurnTo(items[i])
+			_, err = io.Copy(member, reader)
 		}
 		abortIf(err)
 	}

@@ -12,9 +12,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` published a sender's log with the stream key](add-publishes-senders-log.md)
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
+- [A ZIP file of small frames cost keepers many times its size](zip-fetches-pieces-again.md)
+- [`verify` called a damaged file superseded](damage-called-superseded.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](archive-http.md)
 - [A file could be out of reach of everybody in one address family](archive-in-one-address-family.md)
+- [The Archive page claimed more than it knew](archive-page-claims-too-much.md)
 - [A `get` did not wait for its bridge](bridge-not-waited-for.md)
 - [The count of archived chunks was too high with two origins](archived-count-too-high.md)
 - [Files could not be set aside from an archive on another drive](aside-from-another-drive.md)
@@ -48,6 +51,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored copy called archived seconds waiting](copy-waits-with-archived-seconds.md)
 - [A restored copy that knew one or two keepers called its old list whole](copy-with-few-keepers.md)
 - [An origin never followed a correction of its clock](corrected-clock-never-followed.md)
+- [Mirroring tools reverted a correction that `get` had fetched](correction-dated-by-frame.md)
 - [The console lost the counts of viewers whose line had stalled](counts-lost-in-a-stall.md)
 - [The console miscounted what the other origin had and had not archived](counts-of-the-other-origin.md)
 - [The later joiners of one address went before viewers of another class](crowded-address-jumps-classes.md)
@@ -62,6 +66,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A damaged played-*.json was never mended](damaged-played-record.md)
 - [A dead backup cost a joiner a retry for each referral](dead-backup-costs-referrals.md)
 - [The rate, title and markers rolled back](decisions-rolled-back.md)
+- [Late seconds were left out though nothing had stood in for them](displaced-by-nobody.md)
 - [A keeper whose drive was away for 3 s was ignored for a day](drive-blip-distrust.md)
 - [A process that started before its drive was mounted took the real folder for its own](drive-mounted-late.md)
 - [A loss within 30 s of a drop was not counted](drop-hides-a-loss.md)
@@ -100,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [New flags never took effect while a backup ran](flags-lost-with-backup.md)
 - [One flipped bit in origin.key started another broadcast](flipped-key.md)
 - [An origin that missed over 200 removals brought the earliest back](forgotten-removal-comes-back.md)
+- [A fork between two keyframes cost the replay seconds that viewers had played](fork-between-keyframes.md)
 - [A test of making room relied on where the fourth copies fell](fourth-copies-test-relied-on-chance.md)
 - [Ordinary frames were listed under the wrong time](frame-times.md)
 - [A chunk that found the queue full was neither sheltered nor counted](full-queue-chunk.md)
@@ -157,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A later `add` hid a file's first copies](later-add-hides-copies.md)
 - [A backup with a later feed lost or repeated seconds at a pause, an end or a reopening](later-feed-at-a-pause-or-an-end.md)
 - [A viewer blamed its own line for a lying parent's trickle](liar-passes-for-a-slow-line.md)
+- [A viewer never reached a link's keeper that had a new disk](link-keeper-with-new-key.md)
 - [A listed segment was gone after 12 s](listed-segment-gone.md)
 - [`/live.ts` began with a picture of any age](live-ts-starts-stale.md)
 - [HLS never listed the pictures of long exposures](long-exposure-hls.md)
@@ -165,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper's traffic was not saved after its drive was replugged](mark-dead-handle.md)
 - [Relays were measured through other viewers' narrow downlinks](measured-through-narrow-downlinks.md)
 - [A failed mend left a stub that counted as a copy](mend-stub.md)
+- [A mirror kept only one of two names that differed in their Unicode form](mirror-and-unicode-forms.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](mirror-misses-correction.md)
 - [The documented `rclone sync` emptied a mirror](mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](mistyped-revocation-elsewhere.md)
@@ -175,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get`, the mirror, the ZIP and the page named files in different ways](names-on-disk.md)
 - [A keeper at 100 kbps held archiving up while it took over another's shelves](narrow-keeper-stalls-at-a-hand-over.md)
 - [A neighbour's TCP connection could take a viewer's stream](neighbour-takes-stream-over-tcp.md)
+- [An origin that started without its drive emptied a mirror](new-broadcast-empties-mirror.md)
 - [A new key kept the leaked key's token and stream key](new-key-old-secrets.md)
 - [A new port at its NAT ended a home's relaying](new-port-looks-symmetric.md)
 - [After a restart or a takeover, a crowded address's joiners went first](new-run-forgets-crowded-address.md)
@@ -194,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One unreadable file stopped a whole keeper](one-unreadable-file.md)
 - [After an outage of its upload alone, a full origin lets joiners in](one-way-outage.md)
 - [A viewer shunned the only free place for 20 s](only-place-is-avoided.md)
+- [With open GOPs, an export dropped frames where late and live seconds met](open-gop-at-late-seconds.md)
 - [After 257 starts, a correction's order was unknown](order-after-many-runs.md)
 - [A keeper on the origin's computer counted among the five copies](origin-computer-among-five.md)
 - [An origin refused or took apart folders that the third release had taken](origin-folder-taken-apart.md)
@@ -207,6 +217,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two origins that dated one source over 8 s apart lost the difference at a takeover](origins-date-far-apart.md)
 - [Two origins fell out of step again after the Backup card said "ready"](out-of-step-after-ready.md)
 - [A viewer whose outgoing UDP was blocked needed 17 s to turn to TCP](outgoing-udp-blocked.md)
+- [A keeper with a short catalogue made a slow keeper's list fail](outgrown-keeper-spoils-list.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](page-frozen-after-reopening.md)
 - [After a reopening, the page said "Live" over the last picture from before the end](page-live-over-last-picture.md)
@@ -234,6 +245,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an old disk reopened a broadcast whose end only queued viewers knew of](queued-viewer-cannot-show-the-end.md)
 - [Viewers played seconds again between origins whose clocks were far apart](repeat-between-far-clocks.md)
 - [A viewer kept an end that it had seen taken back](end-outlives-a-reopening.md)
+- [An export destroyed another program's `.part` file](export-destroys-part-file.md)
+- [An export from a late chunk's number stopped short](export-from-late-number.md)
 - [An encoder that is a little too slow passed for live](queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](raise-keeps-old-upload.md)
@@ -298,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rush doubled the depth of a thin tree](rush-doubles-a-thin-tree.md)
 - [One second was lost at a takeover, in three ways](second-lost-at-takeover.md)
 - [`get` gave up at once on a second outage, and never on a busy holder](second-outage.md)
+- [Viewers played a second twice when two origins met](second-played-twice-after-split.md)
 - [Removing a telescope on both consoles gave an error](second-removal-refused.md)
 - [After a reopening during a split, the export had one second twice](second-twice-after-reopening.md)
 - [A running origin wrote over an edit of `secrets.json`](secrets-edit-overwritten.md)
@@ -347,6 +361,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's word on depth and on notes was trusted](strangers-word-on-depth-and-notes.md)
 - [Relays took more children than their upload feeds](stronger-origin-overbooks.md)
 - [A viewer stayed on TCP, and on a dead connection](stuck-on-tcp.md)
+- [rclone could sync with a list that was not current](sync-from-a-dated-list.md)
 - [A takeover just after a cut lost the new telescope's first seconds](takeover-after-cut.md)
 - [After a takeover the queue was let in on both origins' uploads](takeover-lets-queue-overbook.md)
 - [A takeover replaced a shown second with one that was never shown](takeover-replaces-shown-second.md)
@@ -355,6 +370,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An edition with a telescope named `edition.jsonl` could not be fetched](telescope-named-as-edition.md)
 - [The test of two origins on one key passed only by chance](two-origins-test-by-chance.md)
 - [Tests raced an origin's start, and a dial's timeout](tests-raced-a-start-and-a-dial.md)
+- [The replay changed between two senders of one telescope every second](two-senders-take-turns.md)
 - [One freeze left a confirmed correction with "order unknown"](unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)
 - [A data folder below a folder of mode 711 could not be used](unlistable-parent.md)
@@ -384,7 +400,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin with `--reopen` archived the break](restored-origin-archives-the-break.md)
 - [A split made a cut that the operator never made](split-forges-a-cut.md)
 - [The seconds of the telescope on air were "not wanted"](stand-in-not-wanted.md)
+- [One flipped bit at a keeper emptied half of a mirror](rotten-catalogue-empties-mirror.md)
 - [Withdrawing by SHA-256 took every name with those bytes](withdraw-hash-takes-other-names.md)
 - [No file could be withdrawn while an edition was out of reach](withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](withdrawals-slow-pages.md)
+- [`get --replace` put a withdrawn version over its correction](withdrawn-version-replaces-correction.md)
+- ["Within" refused "5 seconds"](within-refuses-words.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](writes-below-the-mount.md)

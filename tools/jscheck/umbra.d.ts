@@ -262,13 +262,24 @@ interface Sample {
 }
 
 /** GET /archive/items */
-interface Listing {
+interface Coverage {
+  may_be_short: boolean;
+  current: boolean;
+  closed: boolean;
+  coverage: string;
+}
+
+interface ArchivedShow extends Coverage {
+  chunks: number;
+  unavailable: number;
+  notes?: { kind: string; from: number; to: number }[];
+  not_seen_live?: { from_ms: number; to_ms: number }[];
+}
+
+interface Listing extends Coverage {
   items: Item[];
   total: number;
   bytes: number;
-  may_be_short: boolean;
-  current: boolean;
-  coverage: string;
   telescopes: string[];
 }
 

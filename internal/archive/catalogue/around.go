@@ -12,6 +12,10 @@ import (
 // usualWithin is the span on each side of a moment, unless one is given.
 const usualWithin = 10 * time.Second
 
+// unitNames shortens the units of time as people write them to those that time.ParseDuration takes.
+var unitNames = strings.NewReplacer("milli", "m", "seconds", "s", "second", "s", "secs", "s", "sec", "s",
+	"minutes", "m", "minute", "m", "mins", "m", "min", "m", "hours", "h", "hour", "h")
+
 // Around sets the filter's span to a while before and after a time, or a moment's name, as a person types
 // them. It calls moments only for a name. With no text for either, it changes nothing.
 func (f *Filter) Around(at, within string, moments func() ([]Moment, error)) error {
@@ -27,7 +31,7 @@ func (f *Filter) Around(at, within string, moments func() ([]Moment, error)) err
 	if _, err := strconv.ParseFloat(within, 64); err == nil {
 		within += "s"
 	}
-	reach, err := time.ParseDuration(strings.NewReplacer("min", "m", "sec", "s").Replace(cmp.Or(within, usualWithin.String())))
+	reach, err := time.ParseDuration(unitNames.Replace(cmp.Or(within, usualWithin.String())))
 	if err != nil || reach < 0 {
 		return fmt.Errorf("%q is not a length of time like 10s, 500ms or 2m", within)
 	}

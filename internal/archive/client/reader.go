@@ -59,6 +59,16 @@ func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, locations Locat
 	return &Reader{ctx: ctx, fetcher: f, locations: locations, item: item}
 }
 
+// TurnTo makes the Reader begin another item. Small files share pieces, so it keeps its last one if that item is on the same shelves.
+func (r *Reader) TurnTo(item catalogue.Item) {
+	task.Lock(r.ctx, &r.mu)
+	defer r.mu.Unlock()
+	if !slices.EqualFunc(r.item.Entry.Shelves, item.Entry.Shelves, func(a, b catalogue.Shelf) bool { return a.ID == b.ID }) {
+		r.buffer = nil
+	}
+	r.item, r.at, r.repeats, r.searched = item, 0, nil, false
+}
+
 func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 	offset += map[int]int64{io.SeekCurrent: r.at, io.SeekEnd: r.item.Size}[whence]
 	if offset < 0 {
@@ -136,7 +146,7 @@ func (r *Reader) fill(at int64) error {
 		r.source = r.fetcher.Source(shelves[0], r.locations)
 	}
 	from := (at - start) / store.PieceBytes * store.PieceBytes
-	to := min(from+int64(1+r.borrowed)*store.PieceBytes, r.item.Offset+r.item.Size-start, shelves[0].Size)
+	to := min(from+int64(1+r.borrowed)*store.PieceBytes, int64(store.Pieces(r.item.Offset+r.item.Size-start))*store.PieceBytes, shelves[0].Size)
 	if cap(r.buffer) < int(to-from) || cap(r.buffer) > (1+r.borrowed)*store.PieceBytes {
 		r.buffer = make([]byte, to-from)
 	}

@@ -1,13 +1,14 @@
 // The archive's page: the raw frames as a list, under the replay.
 
 import { messageOf, Refusal, request, send } from "./api.js";
+import { coverageWords } from "./coverage.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
-import { bytes, count, plural, utc, withUtcTimes } from "./format.js";
+import { bytes, count, plural, utc } from "./format.js";
 import { offer } from "./forms.js";
 import "./language.js";
 import { offerPreview } from "./preview.js";
-import "./replay.js";
+import { followStanding } from "./replay.js";
 import { clearTicks, showSelection, tickBox } from "./selection.js";
 
 const PAGE_SIZE = 50;
@@ -50,7 +51,8 @@ function row(item) {
 }
 
 /** @param {Listing} listing @param {URLSearchParams} filters */
-function showListing({ items, total, bytes: size, telescopes, may_be_short, current, coverage }, filters) {
+function showListing(listing, filters) {
+  const { items, total, bytes: size, telescopes, may_be_short, current } = listing;
   offerTelescopes(telescopes);
   shownItems = items;
   fill("files", items.map(row));
@@ -68,14 +70,18 @@ function showListing({ items, total, bytes: size, telescopes, may_be_short, curr
   const missing = items.filter((item) => item.available === false).length;
   say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
   say("archive-notice", missing && missing === items.length ? NOBODY : "", "critical");
-  write({ "as-of": withUtcTimes(coverage) });
+  write({ "as-of": coverageWords(listing) });
+  followStanding(listing);
   shown = { filters, total };
-  showSelection(filters, total, size);
+  showSelection(filters, total, size, !may_be_short);
   showCommand();
 }
 
 /** An old list is not left under filters that it does not match. @param {unknown} error @param {URLSearchParams} filters */
 function showFailure(error, filters) {
+  write({ "as-of": "", "found": "" });
+  showSelection(filters, 0, 0, false);
+  if (!(error instanceof Refusal && error.status < 500)) followStanding(null); // a mistyped filter says nothing of the archive
   if (String(filters) === String(shown?.filters)) {
     fill("files", shownItems.map((item) => row({ ...item, available: false })));
     say("archive-notice", `The archive cannot be reached, so the files below cannot be fetched now. The page goes on trying. The reason: ${messageOf(error)}`, "critical");
@@ -83,9 +89,8 @@ function showFailure(error, filters) {
   }
   say("found", messageOf(error), "critical");
   shown = undefined;
-  showSelection(filters, 0, 0);
   show({ table: false, previous: false, next: false });
-  write({ "unavailable": "", "archive-notice": "", "as-of": "" });
+  write({ "unavailable": "", "archive-notice": "" });
   showCommand();
 }
 

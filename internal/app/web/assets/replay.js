@@ -1,9 +1,10 @@
 // Plays the show so far from the keepers, without the parts that none of them can give.
 
 import { messageOf, request } from "./api.js";
+import { coverageWords, MAY_HAVE_MORE, standingOf } from "./coverage.js";
 import { bufferedEnd } from "./distance.js";
 import { fill, find, say, show, write } from "./dom.js";
-import { plural, roughly, utc, withUtcTimes } from "./format.js";
+import { plural, roughly, utc } from "./format.js";
 import { stepOverDropped, stepOverHoles } from "./holes.js";
 import { bridgePauses } from "./pauses.js";
 import { Picture } from "./picture.js";
@@ -17,6 +18,10 @@ const WIDEST_HOLE_S = 0.5;
 const CHAPTERS_MS = 15000;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
+/** The page says that the replay waits once the video has stood for this long. */
+const STALLED_MS = 3000;
+/** umbra may answer from a list that is a few seconds old, so a change of standing is followed by up to this many requests. */
+const RECHECKS = 3;
 /** A seek has succeeded once the video has played for this long after it. */
 const SETTLED_MS = 1000;
 /** A decoder's own seek to its start may miss that by this much. */
@@ -28,7 +33,9 @@ const FOR_THE_LIST = { timeoutMs: 3600000 };
 
 const NOTHING_YET = "Nothing of the show has been archived yet.";
 const NOTHING_IN_REACH = "The keepers in reach list nothing of the show. Whether others do is unknown.";
-const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
+const TOO_FEW = "Too few keepers answer to tell whether there is more.";
+const ALL_THERE_IS = "This is all that has been archived.";
+const GOES_ON = "If more comes, the replay goes on.";
 
 const video = find("picture", HTMLVideoElement);
 const picture = new Picture(video, {
@@ -74,17 +81,57 @@ const skipped = [];
 let leftOut = 0;
 /** The stretches that reached the archive without having been on air. @type {{from_ms: number, to_ms: number}[]} */
 let notSeenLive = [];
+/** Whether the replay could not start, and is to start by itself once keepers give some of the show. */
+let awaitsKeepers = false;
+/** When the video last had something to play, by performance.now. */
+let fedAtMs = 0;
+/** The standings of the latest lists of the show and of the files. */
+let [showStanding, filesStanding] = ["", ""];
+let rechecks = 0;
+
+/** @param {Coverage | null} list */
+function sayCoverage(list) {
+  showStanding = standingOf(list);
+  write({ "show-as-of": coverageWords(list) });
+}
+
+/** Asks for the show, and says what that answer covers. @returns {Promise<ArchivedShow>} */
+async function askForShow() {
+  let found = null;
+  try {
+    found = await request("/archive/show", FOR_THE_LIST);
+    return found;
+  } finally {
+    sayCoverage(found);
+  }
+}
+
+/**
+ * The show's list is too long to ask for every few seconds. The files' list has the same sources, so it shows when to ask again.
+ * @param {Coverage | null} files
+ */
+export function followStanding(files) {
+  const standing = standingOf(files);
+  if (filesStanding && standing !== filesStanding) {
+    rechecks = RECHECKS;
+    sayCoverage(null);
+  }
+  filesStanding = standing;
+  if (showStanding !== standing && rechecks-- > 0) askForShow().catch(() => null);
+}
 
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
 async function findShow() {
   try {
     /** @type {Listing} */
-    const { items: [first], total, may_be_short, current, coverage } = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
+    const listing = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
+    const { items: [first], total, may_be_short, current } = listing;
     if (first) {
       firstMs = Date.parse(first.time);
-      const doubt = may_be_short ? "Too few keepers answer to tell whether there is more." : "";
-      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim(), "show-as-of": withUtcTimes(coverage) });
+      const doubt = may_be_short ? TOO_FEW : "";
+      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim() });
+      sayCoverage(listing);
       return reachedMs ? play() : show({ play: true });
     }
     write({ "show-detail": current ? NOTHING_YET : NOTHING_IN_REACH });
@@ -134,25 +181,25 @@ const playlistAddress = () => `/archive/replay/replay.m3u8${skipped.length ? `?s
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
-  [running, sought, startedMs] = [false, false, reachedMs || firstMs];
+  [running, sought, awaitsKeepers, startedMs] = [false, false, false, reachedMs || firstMs];
   watchedFromMs = startedMs;
   given.clear();
   await waitForUmbra();
   cover("Asking the keepers…", false);
   const url = playlistAddress();
   try {
-    /** @type {{chunks: number, unavailable: number, current: boolean, coverage: string, not_seen_live?: typeof notSeenLive}} */
-    const { chunks, unavailable, current, coverage, not_seen_live = [] } = await request("/archive/show", FOR_THE_LIST);
+    const { chunks, unavailable, current, notes = [], not_seen_live = [] } = await askForShow();
+    const undecodable = notes.filter(({ kind }) => kind === "no-keyframe").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
     notSeenLive = not_seen_live;
-    write({ "show-as-of": withUtcTimes(coverage) });
     if (!chunks && !unavailable) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     leftOut = unavailable;
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
-    else if (!skipped.length && !picture.refused) say("left-out", "", "plain");
+    else if (!skipped.length && !picture.refused) say("left-out", undecodable ? `The replay skips ${plural(undecodable, "second")}, because earlier pictures are missing there.` : "", "plain");
     picture.load(url, resuming ? positionOf(await request(url, FOR_THE_LIST), reachedMs) : undefined);
   } catch (error) {
     if (resuming && ++failures < MAX_FAILURES) return void setTimeout(play, RETRY_MS);
+    awaitsKeepers = true;
     return cover(messageOf(error), true);
   }
   if (paused) video.pause();
@@ -195,6 +242,14 @@ function isAtEnd() {
   return running && (video.ended || waits && hasNoMore);
 }
 
+/** Says what may lie beyond the replay's end. @param {ArchivedShow | null} found */
+function endWords(found) {
+  if (!found || found.may_be_short) return TOO_FEW;
+  if (!found.current) return `${MAY_HAVE_MORE} ${GOES_ON}`;
+  if (found.unavailable) return ["This is all that can be fetched now.", GOES_ON].join(" ");
+  return found.closed ? ALL_THERE_IS : `${ALL_THERE_IS} ${GOES_ON}`;
+}
+
 /**
  * The video's end proves nothing, so this compares it with a new playlist. The show may have gone on
  * meanwhile, or the video may have stopped short. It plays the rest, or says that there is none.
@@ -206,6 +261,7 @@ async function followTheEnd() {
       waitMs = RETRY_MS;
       await pause(REFRESH_MS);
     }
+    const found = await askForShow().catch(() => null); // first, so that the playlist has all that this answer speaks of
     const listed = segmentsOf(await request(playlistAddress(), FOR_THE_LIST).catch(() => ""));
     if (!isAtEnd()) continue;
     const endMs = Math.max(reachedMs || 0, picture.playheadMs || 0);
@@ -217,7 +273,7 @@ async function followTheEnd() {
     }
     const unplayed = [...passedOver(listed, endMs), ...rest];
     if (unplayed.length) say("left-out", `This browser did not play the part from ${utc(unplayed[0].dateMs)} UTC. Go back to try it again.`, "degraded");
-    write({ "replay-end": listed.length ? AT_THE_END : "Too few keepers answer to tell whether there is more." });
+    write({ "replay-end": endWords(listed.length ? found : null) });
     await pause(waitMs);
     waitMs = Math.min(2 * waitMs, CHAPTERS_MS);
   }
@@ -225,8 +281,12 @@ async function followTheEnd() {
 
 /** Takes a new playlist when keepers have returned. */
 async function regainLeftOut() {
-  const found = running && leftOut ? await request("/archive/show", FOR_THE_LIST).catch(() => null) : null;
+  const found = running && leftOut || awaitsKeepers ? await askForShow().catch(() => null) : null;
   if (running && found?.chunks && found.unavailable < leftOut) await play();
+  else if (awaitsKeepers && found && found.unavailable < found.chunks) {
+    [suspect, failures] = ["", 0];
+    await play();
+  }
   setTimeout(regainLeftOut, CHAPTERS_MS);
 }
 
@@ -266,7 +326,8 @@ function recover() {
 setInterval(() => {
   const time = picture.sourceTimeMs;
   showClock(time, !notSeenLive.some(({ from_ms, to_ms }) => from_ms <= time && time < to_ms));
-  if (!isAtEnd()) write({ "replay-end": "" });
+  if (!running || video.paused || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) fedAtMs = performance.now();
+  if (!isAtEnd()) write({ "replay-end": performance.now() - fedAtMs > STALLED_MS ? "The replay is waiting for the keepers." : "" });
   if (!running) return;
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
   if (!video.seeking && time > reachedMs + SETTLED_MS) sought = false;

@@ -8,7 +8,7 @@ const MAX_TICKED = 150;
 
 /** The ticked files, by their ticks, since several may have one SHA-256. @type {Map<string, {sha256: string, size: number}>} */
 const ticked = new Map();
-let list = { filters: new URLSearchParams(), total: 0, size: 0 };
+let list = { filters: new URLSearchParams(), total: 0, size: 0, whole: false };
 
 /** @param {Item} item */
 export function tickBox({ name, sha256, size, tick }) {
@@ -17,9 +17,9 @@ export function tickBox({ name, sha256, size, tick }) {
   return make("label", { "class": "tick" }, box, make("span", {}, `Select ${name}`));
 }
 
-/** @param {URLSearchParams} filters @param {number} total @param {number} size of all that match */
-export function showSelection(filters, total, size) {
-  list = { filters, total, size };
+/** @param {URLSearchParams} filters @param {number} total @param {number} size of all that match @param {boolean} whole is false if the list may be short */
+export function showSelection(filters, total, size, whole) {
+  list = { filters, total, size, whole };
   const query = new URLSearchParams(filters);
   for (const [tick, { sha256 }] of ticked) {
     query.append("item", sha256);
@@ -31,7 +31,7 @@ export function showSelection(filters, total, size) {
   find("zip", HTMLAnchorElement).href = `/archive/selection.zip?${query}`;
   const offer = `Download ${what} as a ZIP file`;
   write({ zip: ticked.size === MAX_TICKED ? `${offer}. For more, use the filters.` : offer });
-  show({ "zip-offer": total > 0, "untick": ticked.size > 0 });
+  show({ "zip-offer": total > 0 && (whole || ticked.size > 0), "untick": ticked.size > 0 });
 }
 
 function showTicks() {
@@ -39,7 +39,7 @@ function showTicks() {
     box.checked = ticked.has(box.value);
     box.toggleAttribute("checked", box.checked); // so that a refresh finds the row unchanged
   }
-  showSelection(list.filters, list.total, list.size);
+  showSelection(list.filters, list.total, list.size, list.whole);
 }
 
 export function clearTicks() {
