@@ -60,7 +60,7 @@ func TestEveryReplayHasEachPictureOnceIfTwoOriginsShareNoCut(t *testing.T) {
 	program.click("#play")
 	for name, p := range map[string]*page{"the Archive page": program, "the page that needs no install": openPage(t, serveSite(t, backup.Link).HTTP+"/?replay")} {
 		eventually(t, name+" to play five seconds in all", func() bool {
-			return p.says(allThereIs) && eval[bool](p, `Math.abs(document.querySelector("video").currentTime - 5) < 0.25`)
+			return p.says(atTheEnd) && eval[bool](p, `Math.abs(document.querySelector("video").currentTime - 5) < 0.25`)
 		})
 	}
 }

@@ -27,7 +27,7 @@ const SAME_TIME_S = 0.01;
 const LEFT_OUT = { code: "left-out", severity: "degraded" };
 /** @type {Warning} */
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
-const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
+const AT_THE_END = "This is all that can be fetched now. If more comes, the replay goes on.";
 
 /** @param {import("./show.js").Show | undefined} show @param {number} atMs */
 const chunkAt = (show, atMs) => show?.chunks.findLast(({ timeMs }) => timeMs <= atMs);
