@@ -101,6 +101,8 @@ type ViewerConfig struct {
 	Witness *chunk.Proof
 	// Keeper says that nobody watches here, so the node is left out of the count of people.
 	Keeper bool
+	// Gateway says that the node serves HLS, to players that nobody counts.
+	Gateway bool
 	// ShowsNotes says that the operator's notes are shown here. The viewer then fetches them while it waits for a place.
 	ShowsNotes bool
 	// Waited is how long the user had waited before the viewer could start, as for a page's download. It says "queued" that much sooner.

@@ -45,6 +45,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.enterBuilding(now, cfg)
 	v.up.Backdate(cfg.Waited)
 	v.up.CountAs(cfg.Device)
+	v.up.CountAsGateway(cfg.Gateway)
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}

@@ -133,7 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 		},
 		Viewer: &tree.ViewerConfig{
 			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
-			Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless, Gateway: cfg.Gateway != "",
 			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless,
 		},
 	})

@@ -50,6 +50,8 @@ type Tally struct {
 	Stuck
 	// Devices travel only in a Count, since an Ask has no room for them.
 	Devices
+	// Gateways counts the relays that serve HLS, whose own audience nobody can count. It travels as Devices do.
+	Gateways uint32
 }
 
 func (m *Tally) code(c *coder) {
@@ -82,9 +84,15 @@ func (*Count) kind() kind { return kindCount }
 func (m *Count) code(c *coder) {
 	u32(c, &m.Complete)
 	list(c, &m.Tallies, MaxTallies, (*Tally).code)
-	if c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Devices != Devices{} }) {
+	hasGateways := c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Gateways > 0 })
+	if hasGateways || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Devices != Devices{} }) {
 		for i := range min(len(m.Tallies), MaxTallies) {
 			m.Tallies[i].Devices.code(c)
+		}
+	}
+	if hasGateways {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			c.count(&m.Tallies[i].Gateways)
 		}
 	}
 }

@@ -48,11 +48,11 @@ func (ts *tallies) of(second uint32) *wire.Tally {
 const mostLagSum = math.MaxUint32 * wire.LagStep
 
 // tallyCounts is how many of a tally's fields count people or seconds.
-const tallyCounts = 10
+const tallyCounts = 11
 
 // counts returns those fields.
 func counts(t *wire.Tally) [tallyCounts]*uint32 {
-	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones}
+	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones, &t.Gateways}
 }
 
 func (ts *tallies) add(t wire.Tally) {
@@ -64,9 +64,9 @@ func (ts *tallies) add(t wire.Tally) {
 	sum.LagSum, sum.MaxLag = min(sum.LagSum+t.LagSum, mostLagSum), max(sum.MaxLag, t.MaxLag)
 }
 
-// telling reports whether a tally is current, and counts anyone.
+// telling reports whether a tally is current, and counts anyone or a gateway.
 func telling(t *wire.Tally, now uint32) bool {
-	return t.People != (wire.People{}) && current(t.Second, now)
+	return (t.People != (wire.People{}) || t.Gateways > 0) && current(t.Second, now)
 }
 
 // count returns the length of list.

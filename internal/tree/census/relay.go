@@ -15,6 +15,8 @@ import (
 type Relay struct {
 	// Device is added to each second in which the viewer is watching.
 	Device wire.Devices
+	// Gateway says that the viewer serves HLS.
+	Gateway bool
 
 	second  uint32  // the newest in which the viewer has counted itself
 	held    tallies // not passed on yet
@@ -42,6 +44,9 @@ func (r *Relay) CountPlaying(origin unit.Instant, self wire.People, picture wire
 	own := wire.Tally{Second: r.second, People: self, Picture: picture}
 	if self.Watching > 0 {
 		own.Devices = r.Device
+	}
+	if r.Gateway {
+		own.Gateways = 1
 	}
 	r.held.add(own)
 }
@@ -116,6 +121,9 @@ func (r *Relay) Holds() bool {
 func (r *Relay) Batches(random *rand.Rand) []wire.Batch {
 	r.batches = r.Told()
 	for _, t := range r.take() {
+		if t.People == (wire.People{}) {
+			continue // a batch cannot tell of gateways
+		}
 		r.batches = bounded.Push(r.batches, wire.Batch{ID: random.Uint32(), Tally: t}, wire.MaxTallies)
 	}
 	return slices.Clone(r.batches)

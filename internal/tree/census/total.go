@@ -54,6 +54,16 @@ func (t *Total) People(now unit.Instant) *wire.People {
 	return &f.People
 }
 
+// HasGateway reports whether one has counted itself in the last few seconds.
+func (t *Total) HasGateway(now unit.Instant) bool {
+	for _, tally := range t.fromTree {
+		if tally.Gateways > 0 && current(tally.Second, secondOf(now)) {
+			return true
+		}
+	}
+	return false
+}
+
 // listening reports whether the origin has been running for all the seconds that it could show.
 func (t *Total) listening(now unit.Instant) bool {
 	return !t.stalled(now) && now.Sub(t.listenedFrom) >= tuning.CountLife
