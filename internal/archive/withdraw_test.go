@@ -41,3 +41,16 @@ func TestAFileInNoEditionIsWithdrawnWhileTheEditionsKeepersAreOff(t *testing.T) 
 		})
 	}
 }
+
+func TestAWithdrawnVersionThatAddSkipsDoesNotBecomeTheNewest(t *testing.T) {
+	s := newSwarm(t, 3)
+	wrong, right, other := noise(10), noise(10), noise(10)
+	s.add(map[string][]byte{"flat": wrong})
+	s.add(map[string][]byte{"flat": right})
+	s.withdrawBytes(wrong)
+	s.add(map[string][]byte{"flat": wrong, "other": other})
+	undo := archive.Curation{Restore: true, Filters: []catalogue.Filter{{Wanted: []string{"east/night/flat"}}}}
+	must(t, archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, undo, ignore))
+	s.expect(s.link, "east/night/flat", right)
+	s.expect(s.link, "east/night/other", other)
+}

@@ -260,6 +260,9 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry, place int6
 		if err := allowed(); err != nil {
 			return reply, err
 		}
+		if reply.Withdrawn, err = r.withdrawnWithRivals(e); err != nil || len(reply.Withdrawn) > 0 {
+			return reply, err
+		}
 		signed, err := r.sign(e, place, holders)
 		if err != nil {
 			return reply, err

@@ -189,7 +189,7 @@ type RegisterReply struct {
 	_       struct{} `cbor:",toarray"`
 	Entry   catalogue.Signed
 	Holders [][]catalogue.Holder
-	// Withdrawn are the places of the files that are archived, but that the operator has taken off the lists.
+	// Withdrawn are the places of the files that the operator has taken off the lists. With no Entry, the other files must be sent without them.
 	Withdrawn []int
 	// Place, if set, says that nothing was signed, and that the request is to be sent again with it.
 	Place catalogue.Stamp

@@ -224,7 +224,9 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 	if err != nil {
 		return err
 	}
-	if err := p.record(reply, files); err != nil {
+	if reply.Entry == nil {
+		p.incomplete.Store(true) // the next pass sends the batch without its withdrawn files
+	} else if err := p.record(reply, files); err != nil {
 		return err
 	}
 	for i, f := range b.files {
@@ -236,7 +238,7 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 		if p.read[f] = versionOf(&files[i]); withdrawn {
 			p.withdrawn[p.read[f]] = true
 			delete(p.left, f)
-		} else {
+		} else if reply.Entry != nil {
 			p.report(f)
 		}
 		p.mu.Unlock()

@@ -204,7 +204,7 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending [
 		}
 		reply, err := d.Register(ctx, &entry)
 		switch {
-		case err == nil && reply.Entry != nil, IsFinal(err), ctx.Err() != nil:
+		case err == nil && (reply.Entry != nil || len(reply.Withdrawn) > 0), IsFinal(err), ctx.Err() != nil:
 			return reply, errors.Join(err, ctx.Err())
 		case err == nil && len(reply.Holders) == len(pending):
 			if err := d.replace(ctx, pending, reply.Holders); err != nil {
