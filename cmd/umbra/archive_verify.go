@@ -129,7 +129,7 @@ func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
 	case damaged > 0:
 		return errors.New("some shelves are damaged: a running keeper mends them from other holders")
 	case files > 0:
-		return errors.New("the shelves are intact, but other files are not: restart the keeper, which mends what it can")
+		return errors.New("the shelves that are here are intact, but other files are damaged or gone: restart the keeper, which mends what it can")
 	}
 	return nil
 }

@@ -274,6 +274,23 @@ func CheckLists(dataDir string, damaged func(file string, err error)) {
 	if owner == nil && !errors.Is(err, fs.ErrNotExist) {
 		report(ownerFile, cmp.Or(err, errors.New("the file is damaged")))
 	}
-	catalogue.CheckLogs(folder, report)
+	catalogue.CheckLogs(folder, membership.SavedHoldings(folder).Heads, report)
+	if lost := lostShelves(folder); lost > 0 {
+		report("shelves", fmt.Errorf("it lacks %d of those that the keeper last had", lost))
+	}
 	membership.CheckFiles(folder, owner, report)
+}
+
+// lostShelves counts the shelves that a keeper has noted, and its folder lacks. One that is running may be handing
+// them over, and notes that within a tick.
+func lostShelves(folder disk.FS) int {
+	noted := membership.SavedHoldings(folder).Shelves
+	before, _ := store.List(folder) // CheckShelves reports that failure
+	if noted <= len(before) {
+		return 0
+	}
+	time.Sleep(2 * membership.DefaultTick)
+	noted = membership.SavedHoldings(folder).Shelves
+	after, _ := store.List(folder)
+	return noted - max(len(before), len(after))
 }

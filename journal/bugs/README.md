@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Viewers played seconds again between origins whose clocks were far apart](repeat-between-far-clocks.md)
 - [A viewer kept an end that it had seen taken back](end-outlives-a-reopening.md)
 - [An export destroyed another program's `.part` file](export-destroys-part-file.md)
+- [The export left out what a gateway's players had seen in a split](export-drops-what-gateway-showed.md)
 - [An export from a late chunk's number stopped short](export-from-late-number.md)
 - [An encoder that is a little too slow passed for live](queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](raise-does-not-ask.md)
@@ -325,6 +326,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A short outage of the first origin's site cost seconds only if there was a backup](site-outage-loses-seconds.md)
 - [`site` wrote the public page into the origin's data folder](site-in-data-folder.md)
 - [`umbra site` failed once the origin's name was gone](site-without-origin-name.md)
+- [A withdrawn file that `add` skipped became the newest version](skipped-add-outranks-correction.md)
 - [An origin kept its slots for viewers that had left long ago](slots-kept-for-the-long-gone.md)
 - [A camera with a slow clock fell ever further behind](slow-clock-stays-late.md)
 - [A lower pledge could cost an acknowledged copy while extra ones would have done](slow-deletion-costs-acknowledged-copy.md)
@@ -381,6 +383,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [UPnP asked the proxy](upnp-through-proxy.md)
 - [An unchanged --reopen undid a later end after a restore](usual-reopen-flag.md)
 - [`verify --data` passed a damaged roster](verify-data-passes-damaged-lists.md)
+- [`verify --data` passed a keeper that had lost a shelf and its catalogue](verify-passes-emptied-keeper.md)
 - [`verify` waited anew for each shelf of a holder that had left](verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](vlc-stops-at-dropped-pictures.md)

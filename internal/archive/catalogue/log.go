@@ -9,7 +9,9 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 
 	"umbra/internal/base/disk"
 )
@@ -157,17 +159,26 @@ func logsAmong(names []string) (runs []uint64) {
 	return runs
 }
 
-// CheckLogs reads every log in fsys, changes nothing, and calls damaged for each that is not intact.
-func CheckLogs(fsys disk.FS, damaged func(file string, err error)) {
+// CheckLogs reads every log in fsys, changes nothing, and calls damaged for each that is not intact, or has fewer entries than it had.
+func CheckLogs(fsys disk.FS, had Heads, damaged func(file string, err error)) {
 	names, err := fsys.ReadDir(logDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		damaged(logDir, err)
 	}
-	for _, run := range logsAmong(names) {
+	check := func(run uint64) error {
+		var count uint32
+		err := scanLog(fsys, run, func(Signed) bool { count++; return true })
+		if err == nil && count < had[run] {
+			err = fmt.Errorf("it had %d entries, and now has %d", had[run], count)
+		}
+		return err
+	}
+	runs := slices.AppendSeq(logsAmong(names), maps.Keys(had))
+	slices.Sort(runs)
+	for _, run := range slices.Compact(runs) {
 		// A running keeper may be halfway through an entry, so a log that fails is read once more.
-		all := func(Signed) bool { return true }
-		if scanLog(fsys, run, all) != nil {
-			if err := scanLog(fsys, run, all); err != nil {
+		if check(run) != nil {
+			if err := check(run); err != nil {
 				damaged(logName(run), err)
 			}
 		}

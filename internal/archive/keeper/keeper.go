@@ -118,6 +118,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	if k.Node, err = membership.Open(ctx, cfg.Config, k.roomForLists); err != nil {
 		return nil, err
 	}
+	k.CountShelves = func() int { sound, _ := k.store.Count(); return sound }
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
 		Named: func(id store.ID) bool { return k.Catalogue.Acknowledgers(id.Short()).Include(k.Self) }, Released: k.released,

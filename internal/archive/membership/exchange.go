@@ -66,13 +66,18 @@ func (r *Roster) Learn(now, made time.Duration, news []rpc.News) error {
 }
 
 type rosterOnDisk struct {
-	Saved int64 // Unix seconds
-	News  []rpc.News
+	Saved    int64 // Unix seconds
+	News     []rpc.News
+	Holdings Holdings
 }
 
 // Save gives the roster as a file.
 func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
-	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})
+	return r.saveWith(now, wall, Holdings{})
+}
+
+func (r *Roster) saveWith(now time.Duration, wall time.Time, held Holdings) []byte {
+	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), r.Compare(now, now, nil, math.MaxInt), held})
 }
 
 // Load reads what Save returned. The time since then counts as silence, but no keeper is dropped for it,

@@ -88,6 +88,9 @@ type Node struct {
 	Added func(*catalogue.Entry)
 	// Arriving is like Added, but is called before the catalogue shows the entry.
 	Arriving func(*catalogue.Entry)
+	// CountShelves, if set before Run, gives how many shelves the node has on its disk.
+	CountShelves func() int
+	savedShelves int
 
 	clock  clock
 	room   func() int64
@@ -236,7 +239,7 @@ func (n *Node) saveAndResolve(ctx context.Context) {
 		}
 		// New keepers are saved at once, because after a crash their addresses may be the only ones that
 		// work.
-		if tick%saveTicks == 0 || n.Roster.Len() > known {
+		if tick%saveTicks == 0 || n.Roster.Len() > known || n.holdingsMislead() {
 			known = n.Roster.Len()
 			n.saveRoster()
 		}

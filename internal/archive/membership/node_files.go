@@ -100,7 +100,10 @@ func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) (saved boo
 	return true
 }
 
-func (n *Node) saveRoster() { n.saveFile(rosterFile, n.Roster.Save(n.Now(), n.Env.Wall()), &n.saved) }
+func (n *Node) saveRoster() {
+	n.savedShelves = n.shelves()
+	n.saveFile(rosterFile, n.Roster.saveWith(n.Now(), n.Env.Wall(), Holdings{n.savedShelves, n.Catalogue.Heads()}), &n.saved)
+}
 
 // Member returns the node itself, for code that is given a keeper or a registrar.
 func (n *Node) Member() *Node { return n }
