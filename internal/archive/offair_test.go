@@ -133,12 +133,17 @@ func TestARestartedOriginDropsWhatItSignedOffAirBeforeItMissedItsViewers(t *test
 	}
 }
 
-func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) {
+func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) { expectSetAside(t, true) }
+
+// The show was ended at the other origin, while viewers played this one's seconds.
+func TestAnOriginDeletesNoSecondThatItHasSigned(t *testing.T) { expectSetAside(t, false) }
+
+func expectSetAside(t *testing.T, assumed bool) {
 	s := newSwarm(t, 0)
 	data := noise(1000)
 	s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18}, [][]byte{data}))
 	s.await("it waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 1 })
-	s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: unit.Never, Clock: 7}, Last: 2, Assumed: true})
+	s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: unit.Never, Clock: 7}, Last: 2, Assumed: assumed})
 	s.await("it is set aside", func() bool {
 		kept, _ := os.ReadFile(filepath.Join(s.origin.cfg.Dir, "archive", "maybe-on-air", catalogue.ChunkName(7, 1)))
 		return bytes.Equal(kept, data) && s.origin.origin.Status().Origin.ChunksWaiting == 0

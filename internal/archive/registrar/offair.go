@@ -1,7 +1,9 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -86,7 +88,7 @@ func (s *stream) commitIfOnAir(ctx context.Context, item *spooled, load *upload.
 	}
 	_, err := depositor.Commit(tries, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*upload.PendingShelf{load})
 	if s.isOffAir(item) {
-		return nil
+		return s.setAside(item)
 	}
 	return err
 }
@@ -99,18 +101,23 @@ func (item *spooled) span() time.Duration {
 	return time.Second
 }
 
-// maybeOnAirDir has the bytes of chunks that were not archived, though it is only assumed that they are from off air.
+// maybeOnAirDir has the bytes of chunks that were signed and not archived, because they are taken to be from off air.
+// That rests on two origins' clocks and decisions, and viewers may have played them, so only the operator deletes them.
 const maybeOnAirDir = "maybe-on-air"
 
-// isOffAir reports whether a chunk must not be archived. It sets the chunk aside if that is not sure.
-func (s *stream) isOffAir(item *spooled) bool {
-	against := s.stretchesWith(item)
-	if len(against) > 0 && !slices.ContainsFunc(against, func(o stretch) bool { return !o.Assumed }) {
-		s.spool.fs.Mkdir(maybeOnAirDir)
-		err := s.spool.fs.Put(maybeOnAirDir+"/"+item.File.Name, item.Data, saveWait)
-		s.Log.Warn("a chunk seems to be from off air, and is set aside", "folder", maybeOnAirDir, "chunk", item.File.Name, "err", err)
+var errNotSetAside = errors.New("the disk has yet to take the chunk's copy")
+
+func (s *stream) isOffAir(item *spooled) bool { return len(s.stretchesWith(item)) > 0 }
+
+// setAside returns nil once the disk has a chunk in maybeOnAirDir, so that it may leave the spool.
+func (s *stream) setAside(item *spooled) error {
+	name := maybeOnAirDir + "/" + item.File.Name
+	s.spool.fs.Mkdir(maybeOnAirDir)
+	if err := s.spool.fs.Put(name, item.Data, saveWait); err != nil || !s.spool.fs.Stored(name) {
+		return cmp.Or(err, errNotSetAside)
 	}
-	return len(against) > 0
+	s.Log.Warn("a chunk seems to be from off air, and is set aside", "folder", maybeOnAirDir, "chunk", item.File.Name)
+	return nil
 }
 
 func (s *stream) stretchesWith(item *spooled) []stretch {
@@ -132,14 +139,14 @@ func (s *stream) stretchesWith(item *spooled) []stretch {
 // dropOffAir takes such chunks out of the spool without waiting for keepers, since a restart forgets the stretches.
 func (s *stream) dropOffAir(ctx context.Context) {
 	for seen := 0; task.Sleep(ctx, s.Tick/12); {
-		if count := len(s.feed.offAir.all()); count > seen && s.spool.dropIf(ctx, s.isOffAir) {
+		if count := len(s.feed.offAir.all()); count > seen && s.spool.dropIf(ctx, s.isOffAir, s.setAside) {
 			seen = count
 		}
 	}
 }
 
-// dropIf removes the waiting chunks that meet a test. It reports whether that was all of them: one may be being deposited.
-func (s *spool) dropIf(ctx context.Context, drop func(*spooled) bool) (all bool) {
+// dropIf removes the waiting chunks that meet a test, each once keep has succeeded. It reports whether that was all of them: one may be being deposited.
+func (s *spool) dropIf(ctx context.Context, drop func(*spooled) bool, keep func(*spooled) error) (all bool) {
 	s.mu.Lock()
 	files := slices.Sorted(maps.Keys(s.waiting))
 	s.mu.Unlock()
@@ -149,7 +156,7 @@ func (s *spool) dropIf(ctx context.Context, drop func(*spooled) bool) (all bool)
 		case ctx.Err() != nil:
 			return false
 		case err != nil || !drop(&item):
-		case s.take(file):
+		case keep(&item) == nil && s.take(file):
 			s.remove(file)
 		default:
 			all = false

@@ -249,8 +249,11 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 
 func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file string) error {
 	item, err := s.spool.read(file)
-	if err != nil || s.isOffAir(&item) {
+	if err != nil {
 		return err
+	}
+	if s.isOffAir(&item) {
+		return s.setAside(&item)
 	}
 	load := &upload.PendingShelf{Manifest: store.Describe(item.Data), Read: upload.BytesSource(item.Data)}
 	if s.Closed() {
