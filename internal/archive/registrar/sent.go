@@ -17,8 +17,8 @@ import (
 const (
 	// underWayFor is how long a chunk may take from the feed into the catalogue, or into the spool's queue.
 	underWayFor = 2 * liveTimeout
-	// airedWithin is how far from a time a chunk may begin, and still show that there was a picture then.
-	airedWithin = 2 * time.Second
+	// airedFor is how long a chunk gives the show a picture, if no chunk continues it.
+	airedFor = 1250 * time.Millisecond
 )
 
 // sentSeconds knows what has become of senders' seconds. It is only in memory: the catalogue has all that is final, and a
@@ -26,8 +26,10 @@ const (
 type sentSeconds struct {
 	mu       sync.Mutex
 	held     map[sent.ID]heldSecond
-	archived map[sent.ID]uint8 // how many pictures
-	aired    map[int64]bool    // by airedSlot, of chunks from any source
+	archived map[sent.ID]uint8        // how many pictures
+	aired    map[int64][]chunk.Moment // by airedSlot, of chunks from any source
+	// continued has the date of each archived chunk that is no break, under the number of the chunk before. A long exposure lasts until then.
+	continued map[uint64]unit.Instant
 
 	reading     sync.Mutex // it guards what follows
 	read        catalogue.Heads
@@ -41,13 +43,28 @@ type heldSecond struct {
 	askedAt  time.Duration // first, or last while it was in the spool's queue; in node time
 }
 
-func airedSlot(at unit.Instant) int64 { return int64(at) / int64(airedWithin) }
+func airedSlot(at unit.Instant) int64 { return int64(at) / int64(media.MaxSpan.Duration()) }
+
+// noteAired takes a chunk of the live stream. The caller holds mu.
+func (s *sentSeconds) noteAired(at chunk.Moment) {
+	if slot := airedSlot(at.Time); !slices.Contains(s.aired[slot], at) {
+		s.aired[slot] = append(s.aired[slot], at)
+	}
+}
+
+func (s *sentSeconds) hadPicture(at unit.Instant) bool {
+	s.lock()
+	defer s.mu.Unlock()
+	covers := func(c chunk.Moment) bool { return c.Time <= at && at < max(c.Time.Add(airedFor), s.continued[c.Seq]) }
+	return slices.ContainsFunc(s.aired[airedSlot(at)], covers) || slices.ContainsFunc(s.aired[airedSlot(at)-1], covers)
+}
 
 // lock also makes the maps.
 func (s *sentSeconds) lock() {
 	s.mu.Lock()
 	if s.held == nil {
-		s.held, s.archived, s.aired = map[sent.ID]heldSecond{}, map[sent.ID]uint8{}, map[int64]bool{}
+		s.held, s.archived, s.aired = map[sent.ID]heldSecond{}, map[sent.ID]uint8{}, map[int64][]chunk.Moment{}
+		s.continued = map[uint64]unit.Instant{}
 	}
 }
 
@@ -60,7 +77,7 @@ func (s *sentSeconds) hold(c *chunk.Chunk, record chain.Record) {
 	s.lock()
 	defer s.mu.Unlock()
 	if !record.Late {
-		s.aired[airedSlot(c.Time)] = true
+		s.noteAired(chunk.Moment{Seq: c.Seq, Time: c.Time})
 	}
 	if !id.IsZero() && pictures >= s.held[id].pictures {
 		s.held[id] = heldSecond{name: catalogue.ChunkName(c.Run, c.Seq), pictures: pictures}
@@ -73,7 +90,10 @@ func (s *sentSeconds) noteArchived(it catalogue.Item) {
 	s.lock()
 	defer s.mu.Unlock()
 	if !record.Late {
-		s.aired[airedSlot(unit.Instant(it.Time))] = true
+		s.noteAired(chunk.Moment{Seq: it.Seq, Time: unit.Instant(it.Time)})
+		if it.Facts.Start != catalogue.Break {
+			s.continued[it.Seq-1] = unit.Instant(it.Time)
+		}
 	}
 	if id.IsZero() {
 		return
@@ -130,13 +150,8 @@ func (r *Registrar) FateOf(second sent.Second) sent.Fate {
 	return sent.Held
 }
 
-// HadPicture reports whether the show had any source at about some time.
-func (r *Registrar) HadPicture(at unit.Instant) bool {
-	s := &r.stream.feed.sent
-	s.lock()
-	defer s.mu.Unlock()
-	return s.aired[airedSlot(at)] || s.aired[airedSlot(at)-1]
-}
+// HadPicture reports whether the show had any source at some time.
+func (r *Registrar) HadPicture(at unit.Instant) bool { return r.stream.feed.sent.hadPicture(at) }
 
 // ReachesQuorum reports whether enough keepers answer to archive anything. They would tell of the other origin's decisions.
 func (r *Registrar) ReachesQuorum() bool {
