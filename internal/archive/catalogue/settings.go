@@ -51,7 +51,7 @@ func (r *Records) OffAir() (offair.Stretches, []offair.Report) {
 	for _, s := range r.Settings() {
 		decided = append(decided, s.Decided())
 	}
-	set := decision.Set{}.Merge(decided...)
+	set := decision.WholeLog(decided)
 	return set.OffAir(), set.ReportsOf(set.OffAir())
 }
 

@@ -120,7 +120,10 @@ func (s Set) Next(now unit.Instant, key Key, value string) Decision {
 }
 
 // Merge returns the set with each of these decisions that is later than its own. The order of merges does not matter.
-func (s Set) Merge(more ...Decision) Set {
+func (s Set) Merge(more ...Decision) Set { return s.merge(more, maxHistory) }
+
+// merge keeps so many of each kind that is history.
+func (s Set) merge(more []Decision, history int) Set {
 	if !slices.ContainsFunc(more, func(d Decision) bool { return Compare(d, s.Get(d.Key)) > 0 }) {
 		return s
 	}
@@ -134,7 +137,7 @@ func (s Set) Merge(more ...Decision) Set {
 		}
 		if kind := d.Key.Kind(); isHistory(kind) {
 			kept[kind]++
-			if kept[kind] > maxHistory {
+			if kept[kind] > history {
 				continue
 			}
 		}
