@@ -21,6 +21,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/origin"
 	"umbra/internal/app/sender"
+	"umbra/internal/app/sender/spool"
 	"umbra/internal/net/invite"
 )
 
@@ -48,6 +49,7 @@ func newSendCommand() *cobra.Command {
 	rtmp := flags.String("rtmp", "", "`ADDR` for RTMP encoders, or off (default 127.0.0.1:1935, or off with --stdin or --srt)")
 	srt := flags.String("srt", "", "UDP `ADDR` for SRT encoders (default off)")
 	stdin := flags.Bool("stdin", false, "read MPEG-TS from standard input")
+	accept := flags.StringArray("accept", nil, "send the recording in this `DIR`, which was set aside, as this telescope's and by its own dates")
 	asJSON := flags.Bool("json", false, "print events as JSON, one a line")
 	var level slog.Level
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
@@ -55,6 +57,9 @@ func newSendCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := senderConfig(args[0], cmp.Or(*key, os.Getenv(keyVariable)), *data)
 		if err != nil {
+			return err
+		}
+		if cfg.Accepted, err = tapesNamed(cfg.Data, *accept); err != nil {
 			return err
 		}
 		cfg.RTMP, cfg.SRT = encoderAddress(*rtmp), encoderAddress(*srt)
@@ -99,6 +104,20 @@ func senderConfig(link, key, data string) (cfg sender.Config, err error) {
 	}
 	cfg.Data = filepath.Join(home, "umbra", "send")
 	return cfg, nil
+}
+
+// tapesNamed reads the values of --accept. Each is the path or the name of a tape's folder.
+func tapesNamed(data string, folders []string) (tapes []uint64, _ error) {
+	home := filepath.Join(data, spool.Folder)
+	for _, folder := range folders {
+		name := strings.ToLower(filepath.Base(strings.TrimSpace(folder)))
+		tape, ok := spool.TapeNamed(name)
+		if _, err := os.Stat(filepath.Join(home, name)); !ok || err != nil {
+			return nil, fmt.Errorf("--accept: %s is not one of the recordings in %s", folder, home)
+		}
+		tapes = append(tapes, tape)
+	}
+	return tapes, nil
 }
 
 // streamKeyIn takes a key, or an RTMP or SRT address that has one.

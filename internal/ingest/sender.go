@@ -54,6 +54,11 @@ func (in *Ingest) AdmitSender(from string, proves func(key string) bool) (Pass, 
 	return pass, nil
 }
 
+// IsAnothersKey reports whether some other input than a sender's own has a key that matches.
+func (in *Ingest) IsAnothersKey(own Pass, matches func(key string) bool) bool {
+	return in.find(func(i *input) bool { return i != own.in && matches(i.key()) }) != nil
+}
+
 // Telescope returns the input's name.
 func (p Pass) Telescope() string { return p.in.name }
 

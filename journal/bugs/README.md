@@ -42,6 +42,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`close` shut out a sender's backlog, and the card was green](close-shuts-out-a-sender.md)
 - [Keepers forgot the closing when they restarted](closing-forgotten-at-a-restart.md)
 - [`close` counted a keeper that could not write the closing](closing-only-in-memory.md)
+- [A sender called seconds lost while their card was away](card-away-gives-up-backlog.md)
+- [A card that lost contact for 2 s stopped the recording](card-blip-stops-recording.md)
+- [A sender said that nothing was owed on a card that was mounted late](card-mounted-late.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](console-after-a-raise.md)
 - [The console moved the markers of a closed archive](console-changes-a-closed-archive.md)
 - [The console counted withdrawn and repeated files](console-counts-too-many-files.md)
@@ -101,6 +104,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Strangers could not fetch from a holder whose router filters only by address](filtered-holder-cannot-be-fetched.md)
 - [Firefox showed no picture of a stream with open GOPs](firefox-open-gop.md)
 - [A Firefox relay took children that it could not feed](firefox-relay-at-high-rates.md)
+- [The 201st time off air made an origin forget the first](first-break-forgotten.md)
 - [A half-written FITS extension was archived for good](fits-half-written.md)
 - [New flags never took effect while a backup ran](flags-lost-with-backup.md)
 - [One flipped bit in origin.key started another broadcast](flipped-key.md)
@@ -108,6 +112,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A fork between two keyframes cost the replay seconds that viewers had played](fork-between-keyframes.md)
 - [A test of making room relied on where the fourth copies fell](fourth-copies-test-relied-on-chance.md)
 - [Ordinary frames were listed under the wrong time](frame-times.md)
+- [A sender whose disk was full of unwanted seconds never exited](full-disk-of-unwanted-seconds.md)
 - [A chunk that found the queue full was neither sheltered nor counted](full-queue-chunk.md)
 - [A station whose disk was full made every catalogue grow without end](full-receipt-floods-catalogue.md)
 - [A gateway at its cap served a dead playlist](gateway-at-its-cap.md)
@@ -126,9 +131,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper's first start deleted or overwrote its owner's JSON files](owners-json-deleted.md)
 - [The packaged relay could not take port 443](package-cannot-take-443.md)
 - [The package's limit on tracked connections was not set after a boot](package-limit-lost-at-boot.md)
+- [Two recordings alternated in the export](held-tape-alternates-with-next.md)
+- [An origin deleted seconds that viewers had played](origin-deletes-played-seconds.md)
+- [A paused camera's pictures from after the end were published](paused-camera-archives-off-air.md)
+- [A paused camera's first seconds after a reopening were in no list](paused-camera-loses-on-air-seconds.md)
+- [A recording went into another broadcast's archive](recording-goes-to-another-broadcast.md)
 - [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
 - [A watch that was started while the line was down did not look at its folders](restarted-watch-is-blind.md)
+- [A telescope in reserve filled only part of a hole](reserve-leaves-part-of-a-hole.md)
 - [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
+- [A sender deleted seconds that it had recorded before the end](sender-deletes-held-seconds.md)
+- [A sender did not notice that files had vanished](sender-misses-vanished-seconds.md)
+- [A slow disk held a sender's stream below real time](slow-disk-holds-the-sender-back.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](get-by-hash-takes-the-name.md)
 - [A power cut left files that `get` had reported empty](get-power-cut.md)
@@ -379,6 +393,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Unread events stopped the archive](unread-events.md)
 - [An end that the disk had refused answered 204](unsaved-end-answers-204.md)
 - [An upgraded origin that was restored forgot a lowered rate](upgraded-origin-forgets-lowered-rate.md)
+- [The seconds in `not-wanted/` could not be played](unwanted-copy-does-not-play.md)
 - [The upload limit did not hold for every byte](upload-limit-passed.md)
 - [UPnP asked the proxy](upnp-through-proxy.md)
 - [An unchanged --reopen undid a later end after a restore](usual-reopen-flag.md)

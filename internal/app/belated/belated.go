@@ -1,6 +1,6 @@
 // Package belated is an origin's way into the archive for a sender's seconds that viewers did not get.
 //
-// A sender never offers an unwanted second again. So that answer waits until the origin has all decisions from that time,
+// A sender offers an unwanted second again only if its user says so. So that answer waits until the origin has all decisions from that time,
 // and only the other origin can say that it has made no more.
 package belated
 
@@ -16,6 +16,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
@@ -58,6 +59,9 @@ func (a Archive) AddLate(s sent.Second, data []byte) error {
 		if j.fate(s) == sent.Wanted {
 			start := j.start(s)
 			start.Keyframe = keyframe
+			if s.Delay == sent.AtSource {
+				start.Made, start.Lead = j.offAir.DateOnAir(start.Made, start.Made.Add(s.Late)), 0
+			}
 			start.Made = min(start.Made, j.node.Date(j.local)) // a clock may have been set back, and no chunk is from the future
 			signed = j.node.SignLate(j.local, start, s.Span, data)
 		}
@@ -100,7 +104,7 @@ func (a Archive) judge(use func(judge)) {
 	j.paired = seconds.HasHadTwoOrigins()
 	var logged []decision.Decision
 	for _, s := range log.Settings {
-		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind {
+		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind || d.IsTimeOffAir() {
 			logged = append(logged, d)
 		}
 	}
@@ -109,6 +113,7 @@ func (a Archive) judge(use func(judge)) {
 		lacksEnd := slices.ContainsFunc(logged, func(d decision.Decision) bool { return d.Key == decision.End && d.At > set.Get(d.Key).At })
 		if !lacksEnd {
 			j.node, j.local, j.choices = node, local, director.ChoicesAmong(append(logged, set.All()...))
+			j.offAir = node.TimesOffAir(set.ForgottenOffAir(logged))
 			use(j)
 		}
 	})
@@ -120,6 +125,7 @@ type judge struct {
 	local   unit.Instant
 	archive archive.SentSeconds
 	choices director.Choices
+	offAir  offair.Stretches
 	// readAt is when the log last had all that the other origin had given to keepers.
 	readAt time.Time
 	// These say how the archive is.
@@ -136,22 +142,61 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	if fate := j.archive.FateOf(s); fate != sent.Wanted {
 		return fate
 	}
-	start := j.start(s)
-	onAir, known := j.node.WasOnAir(start, s.Span)
-	wanted := onAir && j.wasChosen(s, start.Made)
-	switch {
-	case wanted && !j.closed:
-		return sent.Wanted
-	case !wanted && known && !j.isChosenInFuture(s.Telescope):
-		return j.refusal(start.Made.Add(s.Span))
+	first, last := readings(s, j.start(s))
+	_, knowsFirst := j.node.WasOnAir(first.Start, first.span)
+	_, knowsLast := j.node.WasOnAir(last.Start, last.span)
+	if !knowsFirst || !knowsLast {
+		return sent.Unknown
+	}
+	chosen := j.wasChosen(s, first.Made) || j.wasChosen(s, last.Made)
+	switch fate := fateOnAir(j.offAir, s, first, last); {
+	case fate == sent.Unwanted || !chosen:
+		if !j.isChosenInFuture(s.Telescope) {
+			return j.refusal(last.Made.Add(last.span))
+		}
+	case j.closed:
+		return sent.Closed
+	default:
+		return fate
 	}
 	return sent.Unknown
+}
+
+// A reading is one account of when a second was made.
+type reading struct {
+	slicer.Start
+	span time.Duration
+}
+
+// readings returns the earliest and the latest. They differ while nobody knows whether the second's date or its arrival is true.
+func readings(s sent.Second, start slicer.Start) (first, last reading) {
+	dated, came := reading{start, s.Span}, reading{start, max(s.Span, s.Took)}
+	came.Made = came.Made.Add(s.Late)
+	switch s.Delay {
+	case sent.InTransit:
+		return dated, dated
+	case sent.AtSource:
+		return came, came
+	}
+	return dated, came
+}
+
+// fateOnAir returns a second's fate as far as the times off air decide it. It is wanted only if it was on air by every reading.
+func fateOnAir(off offair.Stretches, s sent.Second, first, last reading) sent.Fate {
+	onAir := func(r reading) bool { return slicer.OnAir(off, r.Start, r.span) && !off.Touch(r.Made, r.span) }
+	switch {
+	case !onAir(first) && !onAir(last):
+		return sent.Unwanted
+	case onAir(first) != onAir(last) || s.Undated && len(off) > 0:
+		return sent.Doubtful
+	}
+	return sent.Wanted
 }
 
 // wasChosen reports whether the show wanted a second's telescope for all of it. It wants one in reserve only while it has no other picture.
 func (j judge) wasChosen(s sent.Second, made unit.Instant) bool {
 	standing := min(j.choices.StandingOf(s.Telescope, made), j.choices.StandingOf(s.Telescope, made.Add(s.Span)))
-	return standing == director.Chosen || standing == director.InReserve && !j.archive.HadPicture(made)
+	return standing == director.Chosen || standing == director.InReserve && !(j.archive.HadPicture(made) && j.archive.HadPicture(made.Add(s.Span)))
 }
 
 // isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.

@@ -3,9 +3,13 @@ package belated
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"umbra/internal/app/director"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/offair"
+	"umbra/internal/stream/sent"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
 )
@@ -21,6 +25,34 @@ func TestATelescopeIsNotPassedOverWhileACutToItIsDatedInTheFuture(t *testing.T) 
 	for telescope, want := range map[string]bool{"south": false, "east": false, "West": true, "north": true} {
 		if got := j.isChosenInFuture(telescope); got != want {
 			t.Errorf("for %s it says %v", telescope, got)
+		}
+	}
+}
+
+func TestALateSecondIsWantedOnlyIfItWasSurelyOnAir(t *testing.T) {
+	off := offair.Stretches{{From: 20e9, To: 40e9}}
+	const late = 15 * time.Second
+	for name, c := range map[string]struct {
+		made   unit.Instant
+		second sent.Second
+		want   sent.Fate
+	}{
+		"held up across the end":          {10e9, sent.Second{Late: late}, sent.Wanted},
+		"held up across the reopening":    {30e9, sent.Second{Late: late}, sent.Unwanted},
+		"paused across the end":           {10e9, sent.Second{Late: late, Delay: sent.AtSource}, sent.Unwanted},
+		"paused across the reopening":     {30e9, sent.Second{Late: late, Delay: sent.AtSource}, sent.Wanted},
+		"slow, and ended within it":       {3.5e9, sent.Second{Late: late, Took: 2 * time.Second, Delay: sent.AtSource}, sent.Unwanted},
+		"unexplained across the end":      {10e9, sent.Second{Late: late, Delay: sent.Unexplained}, sent.Doubtful},
+		"unexplained, and on air by both": {50e9, sent.Second{Late: late, Delay: sent.Unexplained}, sent.Wanted},
+		"dated by an unchecked clock":     {10e9, sent.Second{Undated: true}, sent.Doubtful},
+	} {
+		c.second.Span = 900 * time.Millisecond
+		first, last := readings(c.second, slicer.Start{Made: c.made})
+		if got := fateOnAir(off, c.second, first, last); got != c.want {
+			t.Errorf("%s: its fate is %d, not %d", name, got, c.want)
+		}
+		if got := fateOnAir(nil, c.second, first, last); got != sent.Wanted {
+			t.Errorf("%s: in a show that was never ended, its fate is %d", name, got)
 		}
 	}
 }

@@ -46,7 +46,6 @@ type connection struct {
 	best        reading // the one of them with the shortest round trip
 	unconfirmed []sentStep
 	strands     []*strand
-	witness     witness
 }
 
 // reading compares the origin's clock with the tape's. It is wrong by at most half of its round trip.
@@ -119,7 +118,6 @@ func (c *connection) hear(pong uplink.Pong) {
 	roundTrip := c.now().Sub(pong.Asked)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.witness.hear(c.now(), pong, c.silent())
 	if c.silent() {
 		c.steadySince = time.Now()
 	}

@@ -5,21 +5,18 @@
 // is still in the spool when the archive is asked.
 //
 //	encoders.go      what the encoder connects to
-//	spool/           the seconds on disk
+//	spool/           the seconds on disk, and folder.go which drive that is
 //	origins.go       which connections there are, and dial.go how one is made
 //	connection.go    one of them: its pings, and the origin's clock
 //	strands.go       the QUIC connections that it consists of
 //	live.go          what it sends for viewers
 //	settle.go        what it asks and sends for the archive
-//	witness.go       when it has itself seen that its telescope was not on air
 //	status.go        what the user is told
 //	uplink/          the messages, and receiver/ the origin's end
 package sender
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -30,10 +27,9 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/app/datadir"
 	"umbra/internal/app/sender/spool"
+	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/clock"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
 	"umbra/internal/base/unit"
@@ -60,6 +56,8 @@ type Config struct {
 	// Key is the telescope's. The encoder must show it too.
 	Key  string
 	Data string
+	// Accepted is as in spool.Config.
+	Accepted []uint64
 	// RTMP and SRT are the addresses to listen on, or empty for none.
 	RTMP, SRT   string
 	Stdin       io.Reader // MPEG-TS, if not nil
@@ -78,11 +76,6 @@ func (cfg Config) lacksSource() bool {
 	return errors.Is(err, fs.ErrNotExist) && cfg.RTMP == "" && cfg.SRT == "" && cfg.Stdin == nil
 }
 
-func (cfg Config) fingerprint() string {
-	sum := sha256.Sum256([]byte(cfg.Link.ID() + cfg.Key))
-	return hex.EncodeToString(sum[:8])
-}
-
 type sender struct {
 	cfg     Config
 	now     func() unit.Instant // the tape's clock
@@ -99,22 +92,26 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.lacksSource() {
 		return fmt.Errorf("nothing has been recorded in %s: give --data the folder that the recording used", cfg.Data)
 	}
-	dir, err := datadir.Lock(cfg.Data)
+	dir, err := openFolder(cfg.Data)
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
+	defer dir.close()
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
 	s.started = s.now()
-	s.spool, err = spool.Open(spool.Config{FS: disk.Dir(dir.Path), Now: s.now, Boot: s.boot(), Given: cfg.fingerprint(), MemoryBytes: memoryBytes})
+	s.spool, err = spool.Open(spool.Config{
+		FS: dir.files(), Folder: dir.check, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
+		Broadcast: cfg.Link.ID(), Given: uplink.Fingerprint(cfg.Link.ID(), cfg.Key), Accepted: cfg.Accepted,
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
 	err = s.run(ctx)
 	held := s.spool.Close()
 	if held.LeftOut > 0 {
-		cfg.Log.Info("some video was not wanted by its dates, and a copy stays until you delete it", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
+		cfg.Log.Info("some video was not wanted, and stays until you delete it or a recording needs its room", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
 	}
+	s.warnOfCrowding(held)
 	return errors.Join(err, s.verdict(held))
 }
 

@@ -35,6 +35,9 @@ func (c *connection) settle() error {
 			wait.For(c.ctx, pingEvery)
 			continue
 		}
+		if err := c.askAboutKeys(); err != nil {
+			return err
+		}
 		c.compareClocks()
 		owed := c.spool.Status().Seconds
 		if turn >= owed {
@@ -56,6 +59,24 @@ func (c *connection) settle() error {
 		}
 	}
 	return c.ctx.Err()
+}
+
+// askAboutKeys finds out whose the tapes are that were recorded for this broadcast with another key, and that have met no origin.
+func (c *connection) askAboutKeys() error {
+	for {
+		given, found := c.spool.OtherKey()
+		if !found {
+			return nil
+		}
+		if err := uplink.Write(c.toArchive, uplink.Request{Key: &uplink.KeyQuestion{Broadcast: c.cfg.Link.ID(), Fingerprint: given}}); err != nil {
+			return err
+		}
+		anothers, err := uplink.Read[bool](c.archive, uplink.SmallMessage)
+		if err != nil {
+			return err
+		}
+		c.spool.ResolveKey(given, anothers)
+	}
 }
 
 // choose returns the seconds for one question, oldest first.
@@ -92,7 +113,7 @@ func (c *connection) ask(seconds []spool.Second) (wanted []sent.ID, _ error) {
 		case fate == sent.Wanted:
 			wanted = append(wanted, seconds[i].ID)
 		}
-		c.spool.Settle(seconds[i].ID, fate, c.sawOffAir(seconds[i]))
+		c.spool.Settle(seconds[i].ID, fate)
 	}
 	return wanted, nil
 }
@@ -107,7 +128,10 @@ func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Reques
 			held := min(max(0, made.Sub(c.started.Add(ahead))), s.Lead)
 			made, s.Lead = made.Add(-held), s.Lead-held
 		}
-		request.Seconds = append(request.Seconds, uplink.Second{Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures})
+		request.Seconds = append(request.Seconds, uplink.Second{
+			Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures,
+			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated,
+		})
 	}
 	return request
 }

@@ -105,8 +105,17 @@ func (s *sender) warn(held spool.Status) {
 	s.health.RaiseIf(held.Lost.Seconds > 0, health.Warning{
 		Code: "send-lost", Severity: health.Critical, Text: fmt.Sprintf("This computer has lost %v.", held.Lost),
 	})
+	s.warnOfCrowding(held)
 	s.health.RaiseIf(len(held.Aside) > 0, health.Warning{
-		Code: "send-set-aside", Severity: health.Degraded, Text: "An earlier recording stays here, because " + s.whyAside(held) + ".",
+		Code: "send-set-aside", Severity: health.Degraded, Text: "A recording stays here, because " + s.whyAside(held) + ".",
+	})
+}
+
+func (s *sender) warnOfCrowding(held spool.Status) {
+	s.health.RaiseIf(held.CrowdedOut.Seconds > 0, health.Warning{
+		Code: "send-made-room", Severity: health.Degraded,
+		Text:   fmt.Sprintf("The disk had no room to keep %v, which the origin did not want.", held.CrowdedOut),
+		Advice: "To keep such video, make room in " + s.cfg.Data + ".",
 	})
 }
 
@@ -143,6 +152,9 @@ func (s *sender) verdict(held spool.Status) error {
 	}
 	if owed := held.Seconds - held.Unconfirmed; owed > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", owed, s.cfg.Data))
+	}
+	if held.Unscanned {
+		all = append(all, fmt.Errorf("a drive was mounted at %s, and may have video that is owed, but it %s: run 'umbra send' again", s.cfg.Data, diskFault(held.Trouble)))
 	}
 	if len(held.Aside) > 0 {
 		all = append(all, errors.New(s.whyAside(held)))

@@ -64,6 +64,17 @@ func (all Stretches) Touch(made unit.Instant, span time.Duration) bool {
 	return slices.ContainsFunc(all, func(s Stretch) bool { return s.Touches(made, span) })
 }
 
+// DateOnAir returns the date for a second that came on air, from a source whose clock may have lost time. If its own date is off air,
+// readers would leave it out. It then gets that of the reopening, which is nearer the truth and keeps the dates in their order.
+func (all Stretches) DateOnAir(made, came unit.Instant) unit.Instant {
+	for _, s := range all {
+		if s.To <= came && s.Touches(made, time.Second) {
+			return all.DateOnAir(s.To, came)
+		}
+	}
+	return made
+}
+
 // Missed is a stretch that an origin heard of only when it had signed its chunks up to Last.
 // If the place in Last is zero, it is the other origin's word that the one with such numbers could not be told.
 type Missed struct {

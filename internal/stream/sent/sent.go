@@ -31,7 +31,26 @@ type Second struct {
 	Span, Lead time.Duration
 	// Pictures is its media.Pictures.Count. A chunk with its ID and fewer pictures is only its start.
 	Pictures uint8
+	// Late is how long after Made its first picture came to the sender, and Took is how long after that its last one came.
+	Late, Took time.Duration
+	// Delay says whether Made or that arrival is when the pictures were taken.
+	Delay Delay
+	// Undated says that Made may be wrong by any amount, since its clock was never compared with the broadcast's.
+	Undated bool
 }
+
+// A Delay says why a second comes later than its date.
+type Delay uint8
+
+// The numbers are part of the sender's protocol, and of its files.
+const (
+	// InTransit says that it was held up on its way, or not at all. Its date is true.
+	InTransit Delay = iota
+	// AtSource says that the source's clock has lost the time. It and the unexplained seconds before it came as soon as they left the source.
+	AtSource
+	// Unexplained says that it is too soon to tell which.
+	Unexplained
+)
 
 // Fate is what an origin says of a second. The sender keeps the second, and asks again, until the answer is Archived or Unwanted.
 type Fate uint8
@@ -50,6 +69,10 @@ const (
 	Unwanted
 	// Unconfirmed says that this origin does not want it, and lacks the other origin's decisions from that time.
 	Unconfirmed
+	// Doubtful says that it is wanted or not, depending on when it was really made, which nobody knows.
+	Doubtful
+	// Closed says that it would be wanted, but the archive has been closed and takes no more.
+	Closed
 )
 
 // Archive is an origin's way into the archive for seconds that viewers did not get. It is safe for concurrent use.

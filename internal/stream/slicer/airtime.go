@@ -7,26 +7,35 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
+	"umbra/internal/stream/sent"
 )
 
 // A Delay says why a chunk comes later than its date.
-type Delay uint8
+type Delay = sent.Delay
 
+// The delays.
 const (
-	// InTransit says that it was held up on its way, or not at all. Its date is true.
-	InTransit Delay = iota
-	// AtSource says that the source's clock has lost the time. It and the unexplained chunks before it came as soon as they left the source.
-	AtSource
-	// Unexplained says that it is too soon to tell which.
-	Unexplained
+	InTransit   = sent.InTransit
+	AtSource    = sent.AtSource
+	Unexplained = sent.Unexplained
 )
 
 const (
 	// UsualDelay is how long after its date a chunk may come without an explanation.
 	UsualDelay = longestChunk
-	// Chunks wait for an explanation for explainedWithin, and at most maxUnexplained of them.
-	explainedWithin, maxUnexplained = 24 * time.Second, 32
+	// explainedWithin is how long chunks wait for an explanation.
+	explainedWithin = 24 * time.Second
+	// MaxUnexplained is how many of them may wait.
+	MaxUnexplained = 32
 )
+
+// Explains returns what a chunk's delay says of the unexplained chunks before it, and whether that is the last word on them.
+func Explains(delay Delay, isBreak bool) (why Delay, final bool) {
+	if isBreak && delay != AtSource {
+		return Unexplained, true // another encoder's clock says nothing of the last one's
+	}
+	return delay, delay != Unexplained
+}
 
 // airtime decides which chunks belong to the broadcast. A late chunk may be dated on one side of an end or a reopening, and come on
 // the other. The date decides if the chunk was held up in transit, and the arrival if the source's clock is at fault. Until that is known,
@@ -62,7 +71,7 @@ func (a *airtime) coversAll(st Start, made unit.Instant, span time.Duration) boo
 	return a.covers(made.Add(-st.Lead), st.Lead+span)
 }
 
-// OnAir is coversAll for a second that a sender has kept. Its date is true, however late it comes.
+// OnAir is coversAll for a second that a sender has kept, if it was made when its date says.
 func OnAir(decided offair.Stretches, st Start, span time.Duration) bool {
 	a := airtime{decided: decided}
 	return a.coversAll(st, st.Made, min(span, longestChunk))
@@ -153,11 +162,10 @@ func (s *Slicer) discard(span time.Duration) {
 // admit takes the start of each chunk. It reports whether the chunk is kept, and whether it must wait first.
 func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) {
 	a := &s.airtime
-	if st.Break && st.Delay != AtSource {
-		s.settle(Unexplained) // another encoder's clock says nothing of the last one's
+	if why, final := Explains(st.Delay, st.Break); final {
+		s.settle(why)
 	}
 	if st.Delay != Unexplained {
-		s.settle(st.Delay)
 		a.unexplained = 0
 	}
 	a.cameOnAir = !s.cfg.Ended
@@ -169,7 +177,7 @@ func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) 
 
 // overdue reports whether the chunks that wait will get no explanation.
 func (a *airtime) overdue(now unit.Instant) bool {
-	return a.unexplained != 0 && now.Sub(a.unexplained) > explainedWithin || len(a.waiting) > maxUnexplained
+	return a.unexplained != 0 && now.Sub(a.unexplained) > explainedWithin || len(a.waiting) > MaxUnexplained
 }
 
 // settle archives, counts or discards the chunks that have waited.

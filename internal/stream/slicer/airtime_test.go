@@ -68,7 +68,7 @@ func TestALateChunkThatTheEndInterruptsIsArchived(t *testing.T) {
 		if _, waiting := r.TakeLost(); waiting != want[1] {
 			t.Errorf("with delay %v, a stop would lose %d", why, waiting)
 		}
-		r.wait(2 * idleAfter)
+		r.wait(2 * IdleAfter)
 		lost, _ := r.TakeLost()
 		if got := [2]int{len(r.unshown), lost}; got != want || len(r.chunks) != 1 || got[0] == 1 && string(r.unshown[0].Bytes()) != "whole" {
 			t.Errorf("with delay %v, %v are archived and lost", why, got)
@@ -181,5 +181,20 @@ func TestWhatMayHaveWaitedInTheEncoderThroughATimeOffAirIsCountedAndNotKept(t *t
 	lost, _ := r.TakeLost()
 	if lost != 40 || !slices.Equal(r.kept(), span(0, 5)) {
 		t.Errorf("%v are kept, and %d count as lost", r.kept(), lost)
+	}
+}
+
+func TestWhatCameOnAirIsNotDatedOffAir(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
+	off := offair.Stretch{From: r.now}
+	r.End(r.now)
+	r.wait(15 * time.Second)
+	r.Reopen()
+	off.To = r.seenAt
+	r.sendLate(0, 5, Unexplained)
+	r.sendLate(5, 20, AtSource)
+	kept := slices.Concat(r.unshown, r.chunks[1:])
+	if len(kept) != 20 || slices.ContainsFunc(kept, func(c *chunk.Chunk) bool { return off.Touches(c.Time, time.Second) }) {
+		t.Errorf("%d chunks are kept, and the first is dated %v before the reopening", len(kept), off.To.Sub(kept[0].Time))
 	}
 }

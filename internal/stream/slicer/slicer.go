@@ -19,8 +19,8 @@ const (
 	holdFor = 55 * time.Millisecond
 	// tickAfter is how long the origin goes without signing before it signs an empty slice (a tick).
 	tickAfter = 100 * time.Millisecond
-	// idleAfter is how long the source must be silent to count as idle.
-	idleAfter = 2500 * time.Millisecond
+	// IdleAfter is how long the source must be silent to count as idle.
+	IdleAfter = 2500 * time.Millisecond
 	// maxOpen is how long a chunk may take, as it does when a sender's line drops. It leaves the tree one of the 8 s in which viewers must have it.
 	maxOpen = 7 * time.Second
 )
@@ -170,6 +170,9 @@ func (s *Slicer) noteStart(now unit.Instant, st Start) {
 // header returns that of the chunk with the next number.
 func (s *Slicer) header(st Start) chunk.Header {
 	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made, Link: s.link(st.Sent, chain.TelescopeSum(st.Telescope))}
+	if st.Delay != InTransit {
+		h.Time = slices.Concat(s.airtime.off, s.airtime.decided).DateOnAir(st.Made, s.beganAt)
+	}
 	if st.Keyframe {
 		h.Flags |= chunk.Keyframe
 	}
@@ -284,8 +287,8 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 	if !s.started(now) {
 		return s.numbers.startAt
 	}
-	s.idle = s.idle || now.Sub(s.wroteAt) > idleAfter
-	if now.Sub(s.wroteAt) > idleAfter || s.airtime.overdue(now) {
+	s.idle = s.idle || now.Sub(s.wroteAt) > IdleAfter
+	if now.Sub(s.wroteAt) > IdleAfter || s.airtime.overdue(now) {
 		s.settle(Unexplained)
 	}
 	if c := s.shown(); c != nil && (now.Sub(s.beganAt) > maxOpen || c.slices >= math.MaxUint16/2) {

@@ -172,7 +172,7 @@ func TestIdleAndEndedAreSigned(t *testing.T) {
 	r := start(began, 1, usedNumber{}).feedSeconds(1)
 	var marks []chunk.Marks
 	for _, step := range []func(){
-		func() { r.wait(idleAfter - tickAfter) },
+		func() { r.wait(IdleAfter - tickAfter) },
 		func() { r.wait(3 * tickAfter) },
 		func() { r.feedSeconds(1) },
 		func() { r.End(r.now); r.feedSeconds(1) },

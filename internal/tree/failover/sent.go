@@ -7,6 +7,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/slicer"
 )
 
@@ -17,6 +18,15 @@ const maxLateRuns = 64
 
 // Date returns the broadcast's time at some time of the machine.
 func (b *Broadcaster) Date(local unit.Instant) unit.Instant { return local.Add(b.clock.offset) }
+
+// TimesOffAir returns the stretches of the node's decisions and some older ones, in the broadcast's time.
+func (b *Broadcaster) TimesOffAir(older offair.Stretches) offair.Stretches {
+	all := b.offAir()
+	for _, off := range older {
+		all = append(all, b.onClock(off, b.clock.run))
+	}
+	return all
+}
 
 // WasOnAir judges a second that is dated in the broadcast's time. Only the origin that acts can tell,
 // and not for a time in which it knows from peers alone that the broadcast was ended or reopened.

@@ -10,10 +10,14 @@ import (
 
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
 	"umbra/internal/ingest"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/sent"
 )
+
+// keyAnswerTime keeps one telescope's sender from trying guesses at another's key faster than by connecting.
+const keyAnswerTime = 250 * time.Millisecond
 
 var errMalformed = errors.New("the sender has broken the protocol")
 
@@ -145,6 +149,10 @@ func (c *connection) answerRequests(answers io.Writer) error {
 }
 
 func (c *connection) answer(to io.Writer, request uplink.Request) error {
+	if q := request.Key; q != nil {
+		wait.For(c.conn.Context(), keyAnswerTime)
+		return uplink.Write(to, c.cfg.Ingest.IsAnothersKey(c.pass, func(key string) bool { return uplink.Fingerprint(q.Broadcast, key) == q.Fingerprint }))
+	}
 	var seconds []sent.Second
 	for _, s := range request.Seconds {
 		if s.Tape == 0 || len(seconds) == uplink.MaxAsked {
@@ -153,6 +161,7 @@ func (c *connection) answer(to io.Writer, request uplink.Request) error {
 		seconds = append(seconds, sent.Second{
 			ID: sent.ID{Tape: s.Tape, Number: s.Number}, Telescope: c.pass.Telescope(),
 			Made: c.timeOf(s.Made), Span: s.Span, Lead: s.Lead, Pictures: s.Pictures,
+			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated,
 		})
 	}
 	if len(request.Chunk) == 0 {

@@ -51,3 +51,19 @@ func TestEarlySecondsThatAreLetGoAreNotFromTheFuture(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlySecondsStayBeforeTheNextTapeThoughALaterStartDeliversThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		recordAhead(s, 10)
+		s.Close()
+		time.Sleep(3 * time.Second)
+		next := open(t, fsys)
+		next.Close()
+		time.Sleep(time.Hour)
+		if last := open(t, fsys).Owed(9, 1)[0]; last.Made != next.started || last.Lead != 3*time.Second {
+			t.Errorf("the last is dated %v after the next tape began, with a lead of %v", last.Made.Sub(next.started), last.Lead)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/sent"
+	"umbra/internal/stream/slicer"
 )
 
 // Second is one that is owed. Its fields are as in sent.Second, and Made is on its tape's clock.
@@ -19,14 +20,30 @@ type Second struct {
 	Made       unit.Instant
 	Span, Lead time.Duration
 	Pictures   uint8
+	Late, Took time.Duration
+	Delay      slicer.Delay
+	Undated    bool
 }
 
-// describe fills in what the chunk says. Pictures stays zero if it has none.
+// describe fills in what the chunk says. pictures stays zero if it has none.
 func (c *second) describe(chunk []byte) {
 	span, isVideo := media.Span(chunk)
-	c.described, c.Span, c.Pictures = true, span, 0
+	c.described, c.span, c.pictures = true, span, 0
 	if isVideo {
-		c.Pictures = media.PicturesOf(chunk).Count
+		c.pictures = media.PicturesOf(chunk).Count
+	}
+}
+
+// description returns that of a second. The caller holds mu.
+func (s *Spool) description(c *second) Second {
+	// What a tape still held back when the next one began must come before that one's seconds. Lead covers that hold.
+	var held time.Duration
+	if followed := c.tape.note.Followed; followed != 0 {
+		held = min(max(0, c.Made.Sub(followed)), c.Lead)
+	}
+	return Second{
+		ID: c.ID, Made: c.Made.Add(-held), Span: c.span, Lead: c.Lead - held, Pictures: c.pictures,
+		Late: c.Late, Took: c.Took, Delay: c.Delay, Undated: s.isUndated(c.tape),
 	}
 }
 
@@ -43,8 +60,8 @@ func (s *Spool) Owed(from, count int) (list []Second) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range some {
-		if c.described && !c.gone && !c.isHeld() {
-			list = append(list, c.Second)
+		if c.described && c.state == owed && !c.isHeld() && s.isOurs(c.tape) {
+			c.askedAs, list = c.Delay, append(list, s.description(c))
 		}
 	}
 	return list
@@ -70,33 +87,35 @@ func (s *Spool) Read(id sent.ID) (_ Second, chunk []byte) {
 	if c == nil {
 		return Second{}, nil
 	}
-	return c.Second, joined(c.parts)
+	return s.description(c), joined(c.parts)
 }
 
-// readFile describes a second by its file, and counts it as lost if that is damaged. A file that fails to be read stays owed.
+// readFile describes a second by its file, and counts it as lost if that is damaged or missing.
+// It stays owed if the file fails to be read, or if the folder is not the one that was scanned.
 func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
-	file, err := readSecond(s.cfg.FS, c.ID)
+	before, _ := s.cfg.Folder()
+	file, err := readSecond(s.cfg.FS, secondFile(c.ID))
+	after, away := s.cfg.Folder()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = away
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.gone {
+	if s.unreadable = err; err != nil || c.state != owed || before != s.folder || after != s.folder {
 		return Second{}, nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.trouble = err
-		return Second{}, nil
-	}
-	known, pictures := c.described, c.Pictures
+	known, pictures := c.described, c.pictures
 	if !known {
-		c.Made, c.Lead = file.Made, file.Lead
+		c.header = file.header
 	}
 	c.describe(file.chunk)
-	endsTape := c.Number == c.tape.last && !file.ended // the sender stopped within it
-	if known && c.Pictures < pictures || !known && !file.whole && !endsTape {
+	endsTape := c.Number == c.tape.last && !file.ended && !c.isOnDisk() // the sender stopped within it
+	if known && c.pictures < pictures || !known && !file.whole && !endsTape {
 		s.countLoss(c)
 	}
-	if c.Pictures == 0 {
+	if c.pictures == 0 {
 		s.remove(c)
 		return Second{}, nil
 	}
-	return c.Second, file.chunk
+	return s.description(c), file.chunk
 }

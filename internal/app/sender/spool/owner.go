@@ -43,28 +43,82 @@ type Reason string
 
 // The reasons.
 const (
-	Foreign Reason = "is for another broadcast or telescope: send it with its own link and key, or delete it"
-	Undated Reason = "is not wanted by its dates, but a clock may have been set: watch its copy in " + LeftOutFolder + ", and delete both if it was not part of the show"
-	Adopted Reason = "is not wanted from this telescope, but was recorded with another link or key: send it with those, or delete it"
+	Foreign     Reason = "was recorded with the link or key of another broadcast or telescope: send it with those, or give its folder to --accept if it belongs to this one, or delete it"
+	Undated     Reason = "is not wanted by its dates, but a clock may have been set: watch its copy in " + LeftOutFolder + ", and delete both if it was not part of the show"
+	Unchecked   Reason = "may be from off air, since this computer restarted before its clock was ever compared with an origin's: " + watchAndDecide
+	Unexplained Reason = "may be from off air, since it came long after its timestamps, and the broadcast was ended or reopened in between: " + watchAndDecide
+	ShutOut     Reason = "cannot be archived, since the archive is closed: its copy in " + LeftOutFolder + " can be played, and added to another archive as a file"
+	Elsewhere   Reason = "is on a drive that is no longer at that path: mount that one, and run 'umbra send' again"
+
+	watchAndDecide = "watch its copy in " + LeftOutFolder + ", and then give its folder to --accept to have its dates decide, or delete it"
 )
 
-// Claim says who has let this sender in. Tapes that were recorded with the same link and key become that one's. Those of another owner are set aside,
-// since an origin would take them for this telescope's, and might answer that they are not wanted.
+// Claim says who has let this sender in. Tapes that were recorded with the same link and key become that one's. Those for another broadcast
+// or telescope are set aside, since an origin would archive them as this one's, and nothing can be taken out of an archive.
 func (s *Spool) Claim(owner Owner) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.owner = &owner
+	s.claimTapes()
+	s.writer.wake()
+}
+
+// claimTapes does the work of Claim, once that has been called. The caller holds mu.
+func (s *Spool) claimTapes() {
+	if s.owner == nil {
+		return
+	}
 	for _, t := range s.tapes {
-		if t.note.Given == s.cfg.Given {
-			t.note.Owner = cmp.Or(t.note.Owner, &owner)
+		if n := &t.note; s.isAccepted(t) || n.Owner == nil && n.Given == s.cfg.Given {
+			n.Owner, n.Broadcast = s.owner, ""
 		}
 	}
+	s.setForeign(func(t *tape) bool { return !s.isOurs(t) && !s.hasOtherKey(t) })
+}
+
+// setForeign sets aside the tapes that meet a test. The caller holds mu.
+func (s *Spool) setForeign(foreign func(*tape) bool) {
 	s.owed = slices.DeleteFunc(s.owed, func(c *second) bool {
-		if c.tape != s.own && c.tape.note.Owner != nil && *c.tape.note.Owner != owner {
-			c.tape.aside, s.bytes = Foreign, s.bytes-c.size
+		if foreign(c.tape) {
+			c.tape.aside = Foreign
 		}
 		return c.tape.aside == Foreign
 	})
-	s.writer.wake()
+}
+
+// isOurs reports whether a tape is known to be for this sender's broadcast and telescope. The caller holds mu.
+func (s *Spool) isOurs(t *tape) bool {
+	if t.note.Owner == nil || s.owner == nil || t == s.own {
+		return t.note.Given == s.cfg.Given
+	}
+	return *t.note.Owner == *s.owner
+}
+
+// hasOtherKey reports whether a tape is for this broadcast, and was recorded with another key that no origin has seen. The caller holds mu.
+func (s *Spool) hasOtherKey(t *tape) bool {
+	return t.note.Owner == nil && t.note.Broadcast == s.cfg.Broadcast && t.note.Given != s.cfg.Given && t.aside != Foreign
+}
+
+// OtherKey returns the Config.Given of such a tape, if there is one. Owed lists none of its seconds until ResolveKey has been called.
+func (s *Spool) OtherKey() (given string, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.owed, func(c *second) bool { return s.hasOtherKey(c.tape) }); i >= 0 {
+		return s.owed[i].tape.note.Given, true
+	}
+	return "", false
+}
+
+// ResolveKey takes an origin's word on whether that key is another telescope's. If it is nobody's, it was mistyped or has been replaced, and this sender's takes its place.
+func (s *Spool) ResolveKey(given string, anothers bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.tapes {
+		if n := &t.note; !anothers && s.hasOtherKey(t) && n.Given == given {
+			n.Owner, n.Broadcast = s.owner, ""
+		}
+	}
+	s.setForeign(func(t *tape) bool { return s.hasOtherKey(t) && t.note.Given == given })
 }
 
 // Comparison is one of the own tape's clock with the broadcast's time at an origin.
@@ -83,7 +137,7 @@ func (s *Spool) Compare(with Comparison) {
 	boot := s.own.note.Boot
 	for _, t := range s.tapes {
 		n := &t.note
-		if t != s.own && (boot.ID == "" || n.Boot.ID != boot.ID || !s.isOurs(t)) {
+		if t != s.own && (!s.isOfThisBoot(*n) || !s.isOurs(t)) {
 			continue
 		}
 		ahead := with.Ahead + boot.At.Sub(n.Boot.At)
@@ -102,17 +156,14 @@ func (s *Spool) Compare(with Comparison) {
 	s.writer.wake()
 }
 
-// isOurs reports whether a tape is known to be for this sender's broadcast and telescope. The caller holds mu.
-func (s *Spool) isOurs(t *tape) bool {
-	return t.aside != Foreign && (t.note.Owner != nil || t.note.Given == s.cfg.Given)
-}
+func (s *Spool) isOfThisBoot(n note) bool { return n.Boot.ID != "" && n.Boot.ID == s.cfg.Boot.ID }
 
 // Ahead returns how far the broadcast's time was ahead of a second's clock, given how far it is ahead of the own tape's.
 // For a tape that has met no origin, it has to trust that this computer's clock has not been set since.
 func (s *Spool) Ahead(id sent.ID, ofOwn time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.tapes[slices.IndexFunc(s.tapes, func(t *tape) bool { return t.id == id.Tape })]
+	t := s.tapeOf(id.Tape)
 	switch {
 	case id.Number <= t.note.ResetAfter:
 		return t.note.FormerAhead

@@ -9,7 +9,9 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/sent"
+	"umbra/internal/stream/slicer"
 )
 
 // recentSeconds is how many stay in memory for viewers. It is more than they could still play.
@@ -69,10 +71,16 @@ func (s *Spool) newest() *second { return s.recent[len(s.recent)-1] }
 func (s *Spool) BeginChunk(st ingest.Start) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.explain(st)
 	s.own.last++
-	c := &second{tape: s.own, start: st, Second: Second{
-		ID: sent.ID{Tape: s.own.id, Number: s.own.last}, Made: s.cfg.Now().Add(-time.Since(st.Made)), Lead: st.Lead + st.Held + st.Unread,
+	s.own.known = s.own.known.with(s.own.last)
+	late := time.Since(st.Made)
+	c := &second{ID: sent.ID{Tape: s.own.id, Number: s.own.last}, tape: s.own, start: st, header: header{
+		Made: s.cfg.Now().Add(-late), Lead: st.Lead + st.Held + st.Unread, Late: max(0, late), Delay: st.Delay, Given: s.cfg.Given,
 	}}
+	if st.Delay == slicer.Unexplained {
+		s.unexplained = append(s.unexplained, c)
+	}
 	s.owed, s.unsaved, s.recent = append(s.owed, c), append(s.unsaved, c), append(s.recent, c)
 	for len(s.recent) > recentSeconds && !s.recent[recentSeconds-1].isHeld() {
 		oldest := s.recent[0]
@@ -85,7 +93,10 @@ func (s *Spool) BeginChunk(st ingest.Start) {
 func (s *Spool) Write(p []byte) {
 	s.mu.Lock()
 	c := s.newest()
-	c.parts, c.size, s.bytes = append(c.parts, Part{p, time.Now().Add(max(0, time.Until(s.held.until)))}), c.size+int64(len(p)), s.bytes+int64(len(p))
+	if len(c.parts) == 0 {
+		s.beginFile(c, p)
+	}
+	c.parts, c.size = append(c.parts, Part{p, time.Now().Add(max(0, time.Until(s.held.until)))}), c.size+int64(len(p))
 	s.mu.Unlock()
 	s.writer.await()
 	s.grow(func() {
@@ -94,11 +105,33 @@ func (s *Spool) Write(p []byte) {
 	})
 }
 
+// beginFile takes a second's first part. The caller holds mu.
+func (s *Spool) beginFile(c *second, head []byte) {
+	lacks := s.settings
+	if c.start.Keyframe {
+		s.settings, _, _ = media.InitOf(head)
+		lacks = nil
+	}
+	c.opening = beginFile(c.header, lacks)
+}
+
+// took returns the time from the arrival of a second's first picture to that of its last. The last part may have only sound, and come much later.
+func took(parts []Part) time.Duration {
+	for _, p := range slices.Backward(parts) {
+		if pictures, _, _ := media.ParseFragment(p.Bytes); len(pictures) > 0 {
+			return p.Came.Sub(parts[0].Came)
+		}
+	}
+	return 0
+}
+
 // EndChunk ends the second. If the memory is full as well as the disk, the oldest seconds in it are lost.
 func (s *Spool) EndChunk() {
 	s.grow(func() {
 		c := s.newest()
 		c.describe(joined(c.parts))
+		c.Took = took(c.parts)
+		c.endings = []header{c.header}
 		if c.size > chunk.MaxSize {
 			s.lose(c) // no origin would take it
 		}
@@ -106,7 +139,7 @@ func (s *Spool) EndChunk() {
 		for _, c := range slices.Backward(slices.Clone(s.unsaved)) {
 			held += c.size
 			if held > s.cfg.MemoryBytes {
-				s.lose(c)
+				s.giveUpSaving(c)
 			}
 		}
 	})

@@ -1,23 +1,16 @@
 package spool
 
-// What an origin's answer does to a second. An origin finds a second unwanted from dates, and any clock may have been wrong.
-// So dates alone never delete pictures: unless the sender has itself seen that they were off air, they go to LeftOutFolder.
+// What an origin's answer does to a second. Only "archived" deletes one. An origin finds a second unwanted from dates and from
+// the decisions that it has heard of, and either may be wrong, so such a second goes to LeftOutFolder.
 
 import (
-	"fmt"
+	"slices"
 
-	"umbra/internal/base/disk"
 	"umbra/internal/stream/sent"
 )
 
-// LeftOutFolder, in a data folder, has a folder for each tape with plain chunks. Only the user deletes them.
-const LeftOutFolder = "not-wanted"
-
-// Settle takes an origin's answer. witnessed says that the sender knows, without any date, that the second was not on air.
-func (s *Spool) Settle(id sent.ID, fate sent.Fate, witnessed bool) {
-	if fate == sent.Unwanted && !witnessed && !s.leaveOut(id) {
-		return
-	}
+// Settle takes an origin's answer. It never waits for the disk.
+func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.find(id)
@@ -25,51 +18,45 @@ func (s *Spool) Settle(id sent.ID, fate sent.Fate, witnessed bool) {
 		return
 	}
 	c.unconfirmed = fate == sent.Unconfirmed
-	if fate != sent.Archived && fate != sent.Unwanted {
-		return
-	}
-	s.settled++
-	doubt := s.doubtAbout(c)
-	if fate == sent.Archived || witnessed || doubt == "" {
+	switch {
+	case fate == sent.Archived:
+		s.settled++
 		s.remove(c)
-		return
+	case fate == sent.Closed:
+		s.setAside(c, ShutOut)
+	case c.Delay != c.askedAs: // the answer is to a question that is out of date
+	case fate == sent.Unwanted:
+		s.setAside(c, s.doubtAbout(c))
+	case fate == sent.Doubtful && s.isUndated(c.tape):
+		s.setAside(c, Unchecked)
+	case fate == sent.Doubtful && !s.awaitsExplanation(c):
+		s.setAside(c, Unexplained)
 	}
-	c.tape.aside, s.owed, s.bytes = doubt, without(s.owed, c), s.bytes-c.size
+}
+
+// setAside has a second go to LeftOutFolder once it is saved. With a doubt it also stays on its tape, so the next start asks again. The caller holds mu.
+func (s *Spool) setAside(c *second, doubt Reason) {
+	s.settled++
+	c.state, s.owed = unwanted, without(s.owed, c)
+	if doubt != "" {
+		c.state, c.tape.aside = doubted, doubt
+	}
+	if c.saved {
+		s.writer.dismiss(c)
+	}
 }
 
 // doubtAbout returns why an origin may have misjudged a second, or nothing. A date is beyond doubt
 // if the broadcast's time is known to have been the same before the second as it is now. The caller holds mu.
 func (s *Spool) doubtAbout(c *second) Reason {
-	switch n := c.tape.note; {
-	case !s.isOurs(c.tape):
-		return Adopted
-	case n.Ahead == nil || c.Made < n.CheckedFrom || n.CheckedBy != s.own.note.CheckedBy || c.Number <= n.ResetAfter:
+	n := c.tape.note
+	if !s.isAccepted(c.tape) && (n.Ahead == nil || c.Made < n.CheckedFrom || n.CheckedBy != s.own.note.CheckedBy || c.Number <= n.ResetAfter) {
 		return Undated
 	}
 	return ""
 }
 
-// leaveOut reports whether it has made a safe copy of a second in LeftOutFolder.
-func (s *Spool) leaveOut(id sent.ID) bool {
-	_, chunk := s.Read(id)
-	if chunk == nil {
-		return false
-	}
-	err := writeLeftOut(s.cfg.FS, id, chunk)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil {
-		s.trouble = err
-		return false
-	}
-	s.leftOut++
-	return true
-}
+func (s *Spool) isAccepted(t *tape) bool { return slices.Contains(s.cfg.Accepted, t.id) }
 
-func writeLeftOut(fsys disk.FS, id sent.ID, chunk []byte) error {
-	home := fmt.Sprintf("%s/%016x", LeftOutFolder, id.Tape)
-	if err := makeFolders(fsys, LeftOutFolder, home); err != nil {
-		return err
-	}
-	return disk.WriteFile(fsys, fmt.Sprintf("%s/%010d.mp4", home, id.Number), chunk)
-}
+// isUndated reports whether nothing relates a tape's clock to the broadcast's. The caller holds mu.
+func (s *Spool) isUndated(t *tape) bool { return t != s.own && t.note.Ahead == nil && !s.isAccepted(t) }

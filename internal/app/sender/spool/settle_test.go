@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/ingest"
 	"umbra/internal/stream/sent"
 )
 
@@ -23,22 +24,135 @@ func TestDatesAloneDeleteNoPicture(t *testing.T) {
 		if got := s.Status(); got.Seconds != 2 || got.Unconfirmed != 2 {
 			t.Errorf("on one origin's word it has %+v", got)
 		}
-		s.Settle(sent.ID{Tape: s.Tape(), Number: 1}, sent.Unwanted, true)
-		synctest.Wait() // or deleting its file would make room on the full disk
 		fsys.SetFull(true)
 		settleAll(s, sent.Unwanted)
-		expect(t, s, "[2:3] lost 0")
-		fsys.SetFull(false)
-		settleAll(s, sent.Unwanted)
 		expect(t, s, "[] lost 0")
+		synctest.Wait()
+		expectLeftOut(t, fsys.PowerLoss(nil), s.Tape(), "[1 2]")
+	})
+}
 
-		fsys = fsys.PowerLoss(nil)
-		folder := fmt.Sprintf("%s/%016x", LeftOutFolder, s.Tape())
-		names, _ := fsys.ReadDir(folder)
-		kept, err := disk.ReadFile(fsys, folder+"/0000000002.mp4", maxFileBytes)
-		if len(names) != 1 || !bytes.Equal(kept, slices.Concat(partsOf(2)...)) {
-			t.Errorf("it has kept %q, with %d bytes (%v)", names, len(kept), err)
+// expectLeftOut checks which of a tape's seconds LeftOutFolder has whole.
+func expectLeftOut(t *testing.T, fsys disk.FS, tape uint64, want string) {
+	t.Helper()
+	var got []uint32
+	for number := range uint32(20) {
+		if file, _ := readSecond(fsys, leftOutFile(sent.ID{Tape: tape, Number: number})); file.plays && bytes.Equal(file.chunk, slices.Concat(partsOf(number)...)) {
+			got = append(got, number)
 		}
+	}
+	if fmt.Sprint(got) != want {
+		t.Errorf("it has kept the seconds %v, not %s", got, want)
+	}
+}
+
+func TestTheOldestUnwantedSecondsMakeRoomForTheRecording(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		s.Compare(Comparison{})
+		record(s, 6)
+		settleAll(s, sent.Unwanted)
+		synctest.Wait()
+		fsys.SetFull(true)
+		record(s, 2)
+		status := s.Close()
+		if status.CrowdedOut.Seconds != 2 || status.Lost.Seconds != 0 {
+			t.Errorf("it says %+v", status)
+		}
+		expectLeftOut(t, fsys, s.Tape(), "[3 4 5 6]")
+		fsys.SetFull(false)
+		expect(t, open(t, fsys), "[7:3 8:3] lost 0")
+	})
+}
+
+func TestUnwantedSecondsThatArePutBackAreOfferedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		s.Compare(Comparison{Ahead: time.Hour})
+		record(s, 2)
+		before := s.Owed(0, 2)
+		settleAll(s, sent.Unwanted)
+		s.Close()
+		if err := fsys.Rename(leftOutHome(s.Tape()), tapeFolder(s.Tape())); err != nil {
+			t.Fatal(err)
+		}
+		s = open(t, fsys)
+		expect(t, s, "[1:3 2:3] lost 0")
+		if after := s.Owed(0, 2); !slices.Equal(after, before) || s.Ahead(after[0].ID, 0) != time.Hour {
+			t.Errorf("they were %v, and are %v", before, after)
+		}
+	})
+}
+
+func TestAnotherKeyTakesOverATapeOnlyIfItsOwnIsNobodysOrTheUserSaysSo(t *testing.T) {
+	for _, c := range []struct {
+		anothers, accepted bool
+		want               string
+	}{{true, false, "[] lost 0"}, {false, false, "[1:3] lost 0"}, {true, true, "[1:3] lost 0"}} {
+		synctest.Test(t, func(t *testing.T) {
+			cfg := configFor(fakedisk.New())
+			s := openAs(t, cfg)
+			record(s, 1)
+			s.Close()
+			cfg.Given = "west's key"
+			if c.accepted {
+				cfg.Accepted = []uint64{s.Tape()}
+			}
+			s = openAs(t, cfg)
+			s.Claim(Owner{"eclipse", "west"})
+			if given, found := s.OtherKey(); found {
+				expect(t, s, "[] lost 0")
+				s.ResolveKey(given, c.anothers)
+			}
+			expect(t, s, c.want)
+			if status := s.Status(); status.Seconds+len(status.Aside) != 1 {
+				t.Errorf("it says %+v", status)
+			}
+		})
+	}
+}
+
+// recordLate records a second that comes ten seconds after its date.
+func recordLate(s *Spool, why sent.Delay) {
+	s.BeginChunk(ingest.Start{Made: time.Now().Add(-10 * time.Second), Delay: why})
+	for _, p := range partsOf(s.own.last) {
+		s.Write(p)
+	}
+	s.EndChunk()
+	time.Sleep(time.Second)
+}
+
+func TestWhyASecondCameLateOutlastsACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		for range recentSeconds + 1 {
+			recordLate(s, sent.Unexplained)
+		}
+		recordLate(s, sent.AtSource)
+		owed := open(t, fsys.PowerLoss(nil)).Owed(0, 100)
+		if len(owed) != recentSeconds+2 || slices.ContainsFunc(owed, func(c Second) bool { return c.Delay != sent.AtSource || c.Late != 10*time.Second }) {
+			t.Errorf("the next start has %+v", owed)
+		}
+	})
+}
+
+func TestADoubtfulSecondWaitsForItsExplanationAndIsThenKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		recordLate(s, sent.Unexplained)
+		settleAll(s, sent.Doubtful)
+		expect(t, s, "[1:3] lost 0")
+		time.Sleep(time.Minute)
+		settleAll(s, sent.Doubtful)
+		if got := s.Close(); got.Seconds != 0 || !slices.Equal(got.Aside, []Aside{{tapeFolder(s.Tape()), Unexplained}}) {
+			t.Errorf("it says %+v", got)
+		}
+		expectLeftOut(t, fsys, s.Tape(), "[1]")
+		expect(t, open(t, fsys), "[1:3] lost 0")
 	})
 }
 
@@ -70,6 +184,20 @@ func TestDatesAreInDoubtFromBeforeTheFirstOriginThatATapeMet(t *testing.T) {
 		s.Compare(Comparison{Started: started})
 		settleAll(s, sent.Unwanted)
 		s.Close()
+		expect(t, open(t, fsys), "[1:3] lost 0")
+	})
+}
+
+func TestAClosedArchiveLeavesTheSenderItsSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		s.Compare(Comparison{})
+		record(s, 1)
+		settleAll(s, sent.Closed)
+		if got := s.Close(); got.Seconds != 0 || !slices.Equal(got.Aside, []Aside{{tapeFolder(s.Tape()), ShutOut}}) {
+			t.Errorf("it says %+v", got)
+		}
 		expect(t, open(t, fsys), "[1:3] lost 0")
 	})
 }

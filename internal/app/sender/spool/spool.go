@@ -6,13 +6,10 @@ package spool
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -20,107 +17,120 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/stream/sent"
+	"umbra/internal/stream/slicer"
 )
 
 // Config is what a Spool needs.
 type Config struct {
 	FS disk.FS
+	// Folder fails while the drive of FS is away. Its number rises whenever another folder may have come to be at that path.
+	Folder func() (int, error)
 	// Now is the tape's clock. It starts from the wall clock, and is never set.
 	Now  func() unit.Instant
 	Boot Boot
-	// Given is a fingerprint of the sender's link and key.
-	Given string
+	// Broadcast names the one in the sender's link, and Given is a fingerprint of that and the sender's key.
+	Broadcast, Given string
+	// Accepted are the tapes of which the user says that they are for this broadcast and telescope, and that their dates are right.
+	Accepted []uint64
 	// MemoryBytes bounds the seconds that wait in memory for the disk.
 	MemoryBytes int64
 }
 
 // Spool is safe for concurrent use. It is an ingest.Recorder.
 type Spool struct {
-	cfg    Config
-	own    *tape // the one that this process records
-	writer *writer
+	cfg     Config
+	started unit.Instant
+	own     *tape // the one that this process records
+	writer  *writer
 
-	mu      sync.Mutex
-	tapes   []*tape
-	owed    []*second // oldest first
-	bytes   int64     // of those
-	unsaved []*second // those of them that are not yet safe on disk
-	recent  []*second // the own tape's last ones, owed or not
-	lost    Loss
-	trouble error // the disk's, until it has saved a second again
-	pulses  int   // counts the calls of KeepAlive
-	settled int
-	leftOut int
-	grown   chan struct{}
-	grewAt  time.Time
-	held    holding
+	mu          sync.Mutex
+	folder      int    // the number from Config.Folder of the one that was scanned last
+	owner       *Owner // nil until Claim
+	tapes       []*tape
+	owed        []*second // each tape's oldest first
+	unsaved     []*second // those that are not yet safe on disk
+	recent      []*second // the own tape's last ones, owed or not
+	unexplained []*second // its last ones, if they came late and it is too soon to tell why
+	settings    []byte    // the initialisation segment of its last keyframe
+	lost        Loss
+	crowdedOut  Loss
+	trouble     error // the disk's, until it has saved a second again
+	unreadable  error // the disk's, until it has given one again
+	pulses      int   // counts the calls of KeepAlive
+	settled     int
+	leftOut     int
+	grown       chan struct{}
+	grewAt      time.Time
+	held        holding
 }
 
 // The fields of a tape and of a second are guarded by Spool.mu.
 type tape struct {
 	id   uint64
 	note note
+	// written is the note as the disk has it. Only the writer uses it.
+	written []byte
 	// aside says why some of its seconds stay on the disk, and are not in Spool.owed. It is empty if none does.
 	aside Reason
 	last  uint32 // the highest number on it
+	// known is the seconds that this process has had. Those in elsewhere are owed, and another folder has taken the place of theirs.
+	known, elsewhere numbers
 }
 
+// state says what has become of a second.
+type state uint8
+
+const (
+	owed     state = iota
+	unwanted       // it goes to LeftOutFolder
+	doubted        // it stays on its tape, and a copy goes to LeftOutFolder
+	gone           // it is archived, lost or elsewhere
+)
+
 type second struct {
-	Second
-	tape *tape
-	size int64
-	// described says that Second is filled in. That of an open second is not, nor that of a file which has not been read.
+	sent.ID
+	header
+	tape     *tape
+	state    state
+	size     int64
+	span     time.Duration
+	pictures uint8
+	// described says that all of the above is filled in. That of an open second is not, nor that of a file which has not been read.
 	described bool
-	gone      bool // it has been settled or lost
+	// askedAs is the Delay with which Owed last listed it.
+	askedAs slicer.Delay
 	// unconfirmed says that its last fate was sent.Unconfirmed.
 	unconfirmed bool
+	saved       bool
 
 	// These are for the own tape.
 	start    ingest.Start
-	parts    []Part // nil once only the disk has them
-	released int    // how many of them may be sent
-	saved    bool
+	released int // how many of its parts may be sent
+	// Its file consists of these, in this order. They only grow, so writing the file again changes no byte that is there.
+	opening []byte
+	parts   []Part // nil once only the disk has them
+	endings []header
 }
 
 // Open takes up what earlier starts have left, and begins a new tape. It reads no second, so a long backlog does not delay the start.
 func Open(cfg Config) (*Spool, error) {
-	s := &Spool{cfg: cfg, own: &tape{id: 1 + rand.Uint64N(math.MaxUint64), note: note{Boot: cfg.Boot, Given: cfg.Given}}, grown: make(chan struct{})}
-	folders, err := cfg.FS.ReadDir(Folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	own := &tape{id: 1 + rand.Uint64N(math.MaxUint64), note: note{Boot: cfg.Boot, Broadcast: cfg.Broadcast, Given: cfg.Given}}
+	s := &Spool{cfg: cfg, started: cfg.Now(), own: own, tapes: []*tape{own}, grown: make(chan struct{})}
+	folder, err := cfg.Folder()
+	if err == nil {
+		err = s.scan(folder)
+	}
+	if err != nil {
 		return nil, err
 	}
-	for _, name := range folders {
-		id, _ := strconv.ParseUint(name, 16, 64)
-		if id == 0 || tapeFolder(id) != Folder+"/"+name {
-			continue
-		}
-		if err := s.takeUp(&tape{id: id}); err != nil {
-			return nil, fmt.Errorf("%s: %w", tapeFolder(id), err)
-		}
-	}
-	s.tapes = append(s.tapes, s.own)
-	s.writer = startWriter(s)
+	s.startWriter()
 	return s, nil
 }
 
-func (s *Spool) takeUp(t *tape) error {
-	names, err := s.cfg.FS.ReadDir(tapeFolder(t.id))
-	if slices.Contains(names, noteName) {
-		t.note, err = readNote(s.cfg.FS, t.id)
-	}
-	if err != nil {
-		return err
-	}
-	s.tapes, s.lost = append(s.tapes, t), s.lost.plus(t.note.Missing)
-	slices.Sort(names)
-	for _, name := range names {
-		number, _ := strconv.ParseUint(name, 10, 32)
-		id := sent.ID{Tape: t.id, Number: uint32(number)}
-		if secondFile(id) != tapeFolder(t.id)+"/"+name {
-			continue
-		}
-		size, _ := s.cfg.FS.Size(secondFile(id)) // it is only shown, and reading the file reports any fault
-		s.owed, s.bytes, t.last = append(s.owed, &second{Second: Second{ID: id}, tape: t, size: size, saved: true}), s.bytes+size, id.Number
+// tapeOf returns nil for a tape that the spool does not know. The caller holds mu.
+func (s *Spool) tapeOf(id uint64) *tape {
+	if i := slices.IndexFunc(s.tapes, func(t *tape) bool { return t.id == id }); i >= 0 {
+		return s.tapes[i]
 	}
 	return nil
 }
@@ -158,23 +168,31 @@ type Status struct {
 	Lost    Loss
 	// Settled counts the seconds that have been archived or were not wanted.
 	Settled int
-	// LeftOut counts those of them that were copied to LeftOutFolder.
+	// LeftOut counts those of them that went to LeftOutFolder.
 	LeftOut int
+	// CrowdedOut is the seconds that were not wanted, and that were deleted or never saved because the disk had no room for them.
+	CrowdedOut Loss
 	// Unconfirmed counts the owed seconds that wait only for the other origin's word.
 	Unconfirmed int
 	// GrewAt is when the encoder last gave something.
 	GrewAt time.Time
 	// Trouble is the disk's last error, if it has saved no second since.
 	Trouble error
-	Aside   []Aside
+	// Unscanned says that a folder has come to be at the path, and could not be read. It may have seconds that are owed.
+	Unscanned bool
+	Aside     []Aside
 }
 
 // Status never waits for the disk.
 func (s *Spool) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := Status{Seconds: len(s.owed), Bytes: s.bytes, Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, GrewAt: s.grewAt, Trouble: s.trouble}
+	status := Status{
+		Seconds: len(s.owed), Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, CrowdedOut: s.crowdedOut,
+		GrewAt: s.grewAt, Trouble: cmp.Or(s.trouble, s.unreadable), Unscanned: s.folder == unscanned,
+	}
 	for _, c := range s.owed {
+		status.Bytes += c.size
 		if c.unconfirmed {
 			status.Unconfirmed++
 		}
@@ -182,6 +200,9 @@ func (s *Spool) Status() Status {
 	for _, t := range s.tapes {
 		if t.aside != "" {
 			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), t.aside})
+		}
+		if len(t.elsewhere) > 0 {
+			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), Elsewhere})
 		}
 	}
 	return status
@@ -192,13 +213,19 @@ const usualUnsaved = 5
 
 // atRisk returns what a crash would lose because the disk fails or is behind. The caller holds mu.
 func (s *Spool) atRisk() (risk Loss) {
-	if s.trouble != nil || len(s.unsaved) > usualUnsaved {
-		for _, c := range s.unsaved {
+	for _, c := range s.unsaved {
+		if c.state != unwanted && !c.isOnDisk() {
 			risk = risk.plus(lossOf(c))
 		}
 	}
+	if s.trouble == nil && risk.Seconds <= usualUnsaved {
+		return Loss{}
+	}
 	return risk
 }
+
+// isOnDisk reports whether all of a second's pictures have been saved, though its file may await an amendment. The caller holds mu.
+func (c *second) isOnDisk() bool { return c.tape.note.Saved.has(c.Number) }
 
 // Close saves what it can, and counts the rest as lost. The Sink must no longer be in use.
 // The caller must report the losses in the result, since the next start will not.
@@ -206,7 +233,7 @@ func (s *Spool) Close() Status {
 	s.writer.finish()
 	s.mu.Lock()
 	for len(s.unsaved) > 0 {
-		s.lose(s.unsaved[0])
+		s.giveUpSaving(s.unsaved[0])
 	}
 	s.mu.Unlock()
 	return s.Status()
@@ -217,9 +244,38 @@ func (s *Spool) countLoss(c *second) {
 	s.lost, s.own.note.Missing = s.lost.plus(lossOf(c)), s.own.note.Missing.plus(lossOf(c))
 }
 
+// giveUpSaving takes a second out of those that wait for the disk. The caller holds mu.
+func (s *Spool) giveUpSaving(c *second) {
+	switch {
+	case c.isOnDisk():
+		s.noteSaved(c)
+	case c.state == unwanted:
+		s.crowdedOut = s.crowdedOut.plus(lossOf(c))
+		s.remove(c)
+	default:
+		s.lose(c)
+	}
+}
+
+// noteSaved takes a second whose file is safe. The caller holds mu.
+func (s *Spool) noteSaved(c *second) {
+	c.saved, s.unsaved, c.tape.note.Saved = true, without(s.unsaved, c), c.tape.note.Saved.with(c.Number)
+	s.freeMemory(c)
+	if c.state != owed {
+		s.writer.dismiss(c)
+	}
+}
+
+// saveAgain has the file of a second written that is still in memory. The caller holds mu.
+func (s *Spool) saveAgain(c *second) {
+	if c.saved {
+		c.saved, s.unsaved = false, append(s.unsaved, c)
+	}
+}
+
 // lose gives a second up. The caller holds mu.
 func (s *Spool) lose(c *second) {
-	if !c.gone {
+	if c.state != gone {
 		s.countLoss(c)
 		s.remove(c)
 	}
@@ -227,19 +283,15 @@ func (s *Spool) lose(c *second) {
 
 // remove takes a second out of what is owed, and has its file deleted. The caller holds mu.
 func (s *Spool) remove(c *second) {
-	if c.gone {
-		return
-	}
-	c.gone, s.bytes = true, s.bytes-c.size
-	s.owed, s.unsaved = without(s.owed, c), without(s.unsaved, c)
+	c.state, s.owed, s.unsaved = gone, without(s.owed, c), without(s.unsaved, c)
 	s.freeMemory(c)
-	s.writer.discard(c)
+	s.writer.dismiss(c)
 }
 
 // freeMemory drops a second's bytes once nothing needs them there. The caller holds mu.
 func (s *Spool) freeMemory(c *second) {
-	if (c.saved || c.gone) && !slices.Contains(s.recent, c) {
-		c.parts = nil
+	if (c.saved || c.state == gone) && !slices.Contains(s.recent, c) && !slices.Contains(s.unexplained, c) {
+		c.opening, c.parts, c.endings = nil, nil, nil
 	}
 }
 

@@ -24,11 +24,26 @@ const fragments, pictureBytes = 3, 1000
 // open returns a spool whose memory holds three seconds.
 func open(t *testing.T, fsys disk.FS) *Spool { return openIn(t, fsys, Boot{}) }
 
-func openIn(t *testing.T, fsys disk.FS, boot Boot) *Spool { return openWith(t, fsys, boot, "") }
+func openIn(t *testing.T, fsys disk.FS, boot Boot) *Spool {
+	return openWith(t, fsys, boot, "east's key")
+}
 
 func openWith(t *testing.T, fsys disk.FS, boot Boot, given string) *Spool {
+	cfg := configFor(fsys)
+	cfg.Boot, cfg.Given = boot, given
+	return openAs(t, cfg)
+}
+
+func configFor(fsys disk.FS) Config {
+	return Config{
+		FS: fsys, Folder: func() (int, error) { return 0, nil }, Broadcast: "eclipse", Given: "east's key",
+		Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes,
+	}
+}
+
+func openAs(t *testing.T, cfg Config) *Spool {
 	t.Helper()
-	s, err := Open(Config{FS: fsys, Boot: boot, Given: given, Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes})
+	s, err := Open(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,7 +98,7 @@ func expect(t *testing.T, s *Spool, want string) {
 
 func settleAll(s *Spool, fate sent.Fate) {
 	for _, second := range s.Owed(0, 100) {
-		s.Settle(second.ID, fate, false)
+		s.Settle(second.ID, fate)
 	}
 }
 
@@ -92,7 +107,7 @@ func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
 		fsys := fakedisk.New()
 		s := open(t, fsys.Mount())
 		record(s, 3)
-		s.Settle(sent.ID{Tape: s.Tape(), Number: 2}, sent.Unwanted, true)
+		s.Settle(sent.ID{Tape: s.Tape(), Number: 2}, sent.Archived)
 		begin(s, 3)
 		expect(t, s, "[1:3 3:3] lost 0")
 		synctest.Wait()
@@ -109,10 +124,10 @@ func TestACrashLosesNothingThatCouldBeSent(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyStepKeepsWhatWasSaved(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(640) {
 		synctest.Test(t, func(t *testing.T) {
 			fsys := fakedisk.New()
-			fsys.StopAfter(int(seed % 50))
+			fsys.StopAfter(int(seed % 80))
 			s := open(t, fsys)
 			record(s, 3)
 			begin(s, 2)
@@ -125,7 +140,7 @@ func TestAPowerCutAtAnyStepKeepsWhatWasSaved(t *testing.T) {
 			if len(owed) < saved || slices.ContainsFunc(owed[:saved], func(c Second) bool { return c.Pictures != fragments || int(c.Number) > saved }) {
 				t.Errorf("with seed %d, %d seconds were saved, and the next start has %s", seed, saved, got)
 			}
-			if seed%50 == 49 && saved != 3 {
+			if seed%80 == 79 && saved != 3 {
 				t.Errorf("the latest cut came after only %d seconds", saved)
 			}
 		})
@@ -198,14 +213,14 @@ func TestDamageIsCountedAndTheRestIsKept(t *testing.T) {
 		s := open(t, fsys)
 		record(s, 3)
 		s.Close()
-		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 1}), 20, "rot")
+		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 1}), 40, "rot")
 		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 3}), 2*pictureBytes, "rot")
 		overwrite(t, fsys, noteFile(s.Tape()), 17, "rot")
 		expect(t, open(t, fsys), "[2:3 3:1] lost 2")
 		synctest.Wait()
 
 		overwrite(t, fsys, noteFile(s.Tape()), 7, "\x02")
-		if _, err := Open(Config{FS: fsys}); !errors.Is(err, disk.ErrVersion) {
+		if _, err := Open(configFor(fsys)); !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("a later version's tape gives %v", err)
 		}
 	})
@@ -270,11 +285,14 @@ func TestAnotherTelescopesKeyDeletesNothingOfATapeThatHasMetNoOrigin(t *testing.
 		record(s, 2)
 		s.Close()
 
-		s = openWith(t, fsys, boot, "west's key")
+		cfg := configFor(fsys)
+		cfg.Boot, cfg.Broadcast, cfg.Given = boot, "rehearsal", "west's key"
+		s = openAs(t, cfg)
 		s.Claim(Owner{"rehearsal", "west"})
+		expect(t, s, "[] lost 0")
 		s.Compare(Comparison{Ahead: time.Hour})
 		settleAll(s, sent.Unwanted)
-		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Adopted}}) {
+		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Foreign}}) {
 			t.Errorf("it sets aside %q", got)
 		}
 

@@ -10,14 +10,17 @@ package uplink
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
+	"umbra/internal/stream/sent"
 )
 
 // Version is that of the messages. Both ends must have the same.
-const Version = 1
+const Version = 2
 
 // Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
 const Playable = 6 * time.Second
@@ -124,11 +127,27 @@ type Second struct {
 	Made       unit.Instant
 	Span, Lead time.Duration
 	Pictures   uint8
+	Late, Took time.Duration
+	Delay      sent.Delay
+	Undated    bool
 }
 
-// Request with a Chunk hands in its one second, and gets no answer. Any other gets a []sent.Fate.
+// Request with a Chunk hands in its one second, and gets no answer. One with a Key gets a bool. Any other gets a []sent.Fate.
 type Request struct {
 	_       struct{} `cbor:",toarray"`
 	Seconds []Second
 	Chunk   []byte
+	Key     *KeyQuestion
+}
+
+// KeyQuestion asks whether a key is that of another telescope than the sender's.
+type KeyQuestion struct {
+	_                      struct{} `cbor:",toarray"`
+	Broadcast, Fingerprint string
+}
+
+// Fingerprint stands for a broadcast and a key.
+func Fingerprint(broadcast, key string) string {
+	sum := sha256.Sum256([]byte(broadcast + key))
+	return hex.EncodeToString(sum[:8])
 }
