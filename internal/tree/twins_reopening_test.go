@@ -45,3 +45,24 @@ func TestAnOldEndIsCarriedOutOnlyIfTheWishToReopenIsOlder(t *testing.T) {
 		}
 	}
 }
+
+func TestAReopeningOutranksAnEarlierEndOnAClockThatIsAhead(t *testing.T) {
+	t.Parallel()
+	for _, endIsLast := range []bool{false, true} {
+		w := newTwins(t)
+		w.run(4 * time.Second)
+		w.isolate(w.first.machine)
+		w.first.ahead = -45 * time.Second
+		w.start(w.first)
+		for _, ends := range []bool{!endIsLast, endIsLast} {
+			if w.run(2 * time.Second); ends {
+				w.backup.node.SetEnded(w.now, true)
+			} else {
+				w.first.node.SetEnded(w.now.Add(w.first.ahead), false)
+			}
+		}
+		w.parted = nil
+		w.run(5 * time.Second)
+		w.expectEnded("once the two have met", endIsLast)
+	}
+}

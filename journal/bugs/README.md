@@ -33,6 +33,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup was ready though it could not carry the rate](backup-too-slow.md)
 - [A backup's --title never filled in](backups-title-never-fills-in.md)
 - [Viewers said "Behind" after a quick restart with the clock set back](behind-after-a-clock-set-back.md)
+- [A second from a brief end stayed in the replay](brief-end-stays-in-replay.md)
 - [Copies in the origin's building counted for repair and `verify`](building-counts-among-five.md)
 - [Keepers in the origin's building counted as three hosts](building-counts-as-three-hosts.md)
 - [Viewers with no processor time to spare do not catch up](busy-processors.md)
@@ -48,6 +49,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a raise of the rate, the console's capacity and lost share were wrong](console-after-a-raise.md)
 - [The console moved the markers of a closed archive](console-changes-a-closed-archive.md)
 - [The console counted withdrawn and repeated files](console-counts-too-many-files.md)
+- [The console removed the telescope on air with one click](console-telescope-slips.md)
 - [A late viewer was sent what it already had](copies-fill-the-line.md)
 - [A keeper on the origin's computer counted as one of three hosts](copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](copy-taken-for-first-start.md)
@@ -70,6 +72,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead backup cost a joiner a retry for each referral](dead-backup-costs-referrals.md)
 - [The rate, title and markers rolled back](decisions-rolled-back.md)
 - [Late seconds were left out though nothing had stood in for them](displaced-by-nobody.md)
+- [A double click took an announcement back](double-click-takes-back.md)
 - [A keeper whose drive was away for 3 s was ignored for a day](drive-blip-distrust.md)
 - [A process that started before its drive was mounted took the real folder for its own](drive-mounted-late.md)
 - [A loss within 30 s of a drop was not counted](drop-hides-a-loss.md)
@@ -152,6 +155,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The first origin took the show back while its feed was far behind](hand-back-to-late-feed.md)
 - [A hand-back wiped the programme, and a takeover forgot the cut](hand-back-wipes-programme.md)
 - [A port that was forwarded by hand was never tested](hand-forwarded-port.md)
+- [A call that the network had held up undid a later one](held-up-call-overrules.md)
 - [After a change of sample rate, ffmpeg and mpv played HLS at the wrong pitch](hls-pitch.md)
 - [ffmpeg, mpv and VLC gave up before the show began](hls-players-give-up.md)
 - [The last holder had a new address, and `get` did not try it](holder-at-new-address.md)
@@ -218,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After an outage of its upload alone, a full origin lets joiners in](one-way-outage.md)
 - [A viewer shunned the only free place for 20 s](only-place-is-avoided.md)
 - [With open GOPs, an export dropped frames where late and live seconds met](open-gop-at-late-seconds.md)
+- [An open field or question overwrote what the console had never shown](open-field-overwrites.md)
 - [After 257 starts, a correction's order was unknown](order-after-many-runs.md)
 - [A keeper on the origin's computer counted among the five copies](origin-computer-among-five.md)
 - [An origin refused or took apart folders that the third release had taken](origin-folder-taken-apart.md)
@@ -414,6 +419,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
+- [A reopening lost to an earlier end](reopening-loses-to-a-fast-clock.md)
 - [After a restore, every moment of the archive was on viewers' screens](restore-shows-every-moment.md)
 - [A restored origin with `--reopen` archived the break](restored-origin-archives-the-break.md)
 - [A split made a cut that the operator never made](split-forges-a-cut.md)
@@ -424,4 +430,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a large withdrawal every page cost half a second](withdrawals-slow-pages.md)
 - [`get --replace` put a withdrawn version over its correction](withdrawn-version-replaces-correction.md)
 - ["Within" refused "5 seconds"](within-refuses-words.md)
+- [A click on a frozen origin overwrote the other origin's decision](woken-origin-overwrites.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](writes-below-the-mount.md)

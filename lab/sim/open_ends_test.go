@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"umbra/lab/check"
-	"umbra/lab/knownbug"
+	"umbra/lab/report"
 	"umbra/lab/scenario"
 )
 
@@ -13,11 +15,24 @@ func offAirWithSmall(schedule uint64) *scenario.Scenario {
 }
 
 func TestABriefEndStaysOutOfTheReplayAfterARollback(t *testing.T) {
-	seen := firstShowing(t, offAirWithSmall, 70245, 40, breachOf(check.OffAir))
-	knownbug.Open(t, "If the show is ended for under a second while the other origin is cut off, and that one is then rolled back, the replay can keep that second.", seen)
+	if seen := firstShowing(t, offAirWithSmall, 70245, 40, breachOf(check.OffAir)); seen != nil {
+		t.Error(seen)
+	}
 }
 
+// Part of the audience is cut off for 7.3 s around the reopening, and may say "ended" for that long.
 func TestViewersHearOfAReopeningAtAFrozenOrigin(t *testing.T) {
-	seen := firstShowing(t, offAirWithSmall, 70905, 40, breachOf(check.StaleReport))
-	knownbug.Open(t, "After a reopening at a frozen origin, while the other has lost its disk, viewers can say for over 40 s that the show has ended.", seen)
+	seen := firstShowing(t, offAirWithSmall, 70905, 40, func(r *report.Report) any {
+		for _, v := range r.Violations {
+			var stood float64
+			_, rest, _ := strings.Cut(v.Evidence, `"ended" stood for `)
+			if _, err := fmt.Sscan(rest, &stood); v.Kind == check.StaleReport && (err != nil || stood > 7.3) {
+				return v
+			}
+		}
+		return nil
+	})
+	if seen != nil {
+		t.Error(seen)
+	}
 }

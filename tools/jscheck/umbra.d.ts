@@ -44,7 +44,7 @@ interface Status {
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
   senders?: Sender[];
-  directing?: { version: string; clock_ms: number; had_backup: boolean; earlier_markers: Marker[] };
+  directing?: { version: string; clock_ms: number; had_backup: boolean; end_unconfirmed: boolean; earlier_markers: Marker[] };
   programme?: Programme;
   /** In a page with no program: the programme, as JSON. */
   notes?: string;

@@ -33,7 +33,11 @@ func (d *Director) Route(web *httpapi.Server) {
 // Directing returns what a console needs to use the controls. Call it before reading the decisions that the same status shows, so that those are no older than its version.
 func (d *Director) Directing() *httpapi.Directing {
 	set := d.Decisions()
-	return &httpapi.Directing{Version: d.versions.show(set), ClockMS: time.Now().UnixMilli(), HadBackup: set.Get(backupKey).Value != "", Earlier: earlierMarkers(set)}
+	hadBackup := set.Get(backupKey).Value != ""
+	return &httpapi.Directing{
+		Version: d.versions.show(set), ClockMS: time.Now().UnixMilli(), Earlier: earlierMarkers(set),
+		HadBackup: hadBackup, EndUnconfirmed: hadBackup && d.endUntold.Load(),
+	}
 }
 
 func (d *Director) setProgramme(call httpapi.Call, body struct{ Title, Starts *string }) error {

@@ -3,6 +3,7 @@ package director
 // How a control becomes a decision.
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -27,8 +28,13 @@ type draft struct {
 
 func (d *draft) put(key decision.Key, value string) { d.putAfter(0, key, value) }
 
-// putAfter dates a decision after another that it overrules, whatever the clock says.
+// putAfter dates a decision after another that it overrules, and after the flags for the same thing, whatever the clock says.
 func (d *draft) putAfter(after unit.Instant, key decision.Key, value string) {
+	for _, u := range firstUses(d.Set) {
+		if u.key == key && u.changed {
+			after = max(after, u.at)
+		}
+	}
 	next := d.Next(max(d.now, after+1), key, value)
 	d.Set, d.made = d.Merge(next), append(d.made, next)
 }
@@ -47,12 +53,17 @@ func (d *Director) decide(call httpapi.Call, control func(*draft) error) error {
 }
 
 func (d *Director) settle(call httpapi.Call, control func(*draft) error) error {
+	d.awaitOther()
 	d.deciding.Lock()
 	defer d.deciding.Unlock()
 	// A control that has waited gives way to whatever was decided at the other origin meanwhile.
 	dr := draft{Set: d.Decisions(), now: d.parts.Peer.Status().OriginNow.Add(-time.Since(call.Arrived))}
 	known, before := dr.Set, dr.programme()
 	err := control(&dr)
+	if question, asks := errors.AsType[httpapi.Unconfirmed](err); asks {
+		question.Version = d.versions.show(known)
+		return question
+	}
 	if err != nil {
 		return err
 	}
@@ -71,9 +82,25 @@ func (d *Director) settle(call httpapi.Call, control func(*draft) error) error {
 	if err != nil {
 		return err
 	}
-	d.Merge(dr.made...)
+	d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { node.Direct(dr.made...) })
 	d.versions.note(call, dr.made...)
 	return nil
+}
+
+// awaitOther lets an origin that wakes from a freeze hear what was decided at the other, before it judges a control that has waited.
+func (d *Director) awaitOther() {
+	catchingUp := func() (is bool) {
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { is = node.CatchingUp(now) })
+		return is
+	}
+	waitWhile(catchingUp)
+}
+
+// waitWhile waits for at most tellWithin.
+func waitWhile(pending func() bool) {
+	for began := time.Now(); pending() && time.Since(began) < tellWithin; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // admit is the last check of every control.
@@ -89,9 +116,8 @@ func (d *Director) admit(call httpapi.Call, known decision.Set, made ...decision
 func (d *Director) secure() error {
 	d.apply()
 	err := d.saveSoon()
-	for began := time.Now(); d.untold() && time.Since(began) < tellWithin; {
-		time.Sleep(10 * time.Millisecond)
-	}
+	waitWhile(d.untold)
+	d.apply() // so that the next status says whether an end is confirmed
 	if err != nil {
 		return fmt.Errorf("the change is in effect, but %w, so a restart would undo it: %w", httpapi.ErrNotSaved, err)
 	}
@@ -117,6 +143,7 @@ func (d *Director) SetRate(call httpapi.Call, rate unit.Rate, check func(present
 
 // setEnded ends or reopens the broadcast. The node dates that decision itself. The origin's record has the end too.
 func (d *Director) setEnded(call httpapi.Call, ended bool) error {
+	d.awaitOther()
 	d.deciding.Lock()
 	err := d.admit(call, d.Decisions(), decision.Decision{Key: decision.End, Value: decision.EndValue(ended)})
 	if err == nil {

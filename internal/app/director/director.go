@@ -65,6 +65,7 @@ type Director struct {
 	log      LogExchange
 	cuts     cutFollower
 
+	endUntold atomic.Bool
 	programme atomic.Pointer[encodedNotes]
 	nowMS     atomic.Int64 // on the broadcast's clock, to within a second
 }
@@ -91,7 +92,9 @@ func (d *Director) Rate() unit.Rate { return d.Decisions().Rate() }
 
 // Take is told the node's decisions whenever they change. It never blocks.
 func (d *Director) Take(set decision.Set) {
-	d.set.Store(&set)
+	if before := d.set.Swap(&set); before != nil {
+		d.versions.noteChanges(time.Now(), *before, set)
+	}
 	for _, changed := range []chan struct{}{d.cache.unsaved, d.unapplied} {
 		select {
 		case changed <- struct{}{}:
@@ -173,6 +176,7 @@ func (d *Director) apply() {
 		d.Merge(overruledByFlags(d.Decisions())...)
 	}
 	d.applyTelescopes()
+	d.showDisagreements(s.OriginNow)
 	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
 	d.Merge(newChoices(d.Decisions())...)
 	if open {

@@ -116,16 +116,16 @@ func recordFlags(set decision.Set, last *Flags, given Flags, now unit.Instant) (
 
 // overruledByFlags returns a new decision for each that is older than a new flag, and says otherwise. Each is dated
 // just after the one that it replaces, so that it undoes none of which the set has yet to hear.
-func overruledByFlags(set decision.Set) []decision.Decision {
-	d, settled := draft{Set: set}, map[decision.Key]bool{}
+func overruledByFlags(set decision.Set) (made []decision.Decision) {
+	settled := map[decision.Key]bool{}
 	for _, u := range slices.Backward(firstUses(set)) {
 		if !u.changed || settled[u.key] {
 			continue
 		}
 		settled[u.key] = true // by the later of the two origins' flags
 		if stands := set.Get(u.key); stands.At < u.at && !sameValue(u.key, stands.Value, u.value) {
-			d.put(u.key, u.value)
+			made = append(made, set.Next(0, u.key, u.value))
 		}
 	}
-	return d.made
+	return made
 }

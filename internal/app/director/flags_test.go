@@ -52,3 +52,14 @@ func TestTheUsualFlagsOnACopyFromAnEarlierReleaseOverruleNothing(t *testing.T) {
 		t.Errorf("the rate is %v", rate)
 	}
 }
+
+func TestTheConsoleOverrulesAFlagThatWasDatedByAClockWhichIsAhead(t *testing.T) {
+	early := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	titled := Flags{Title: "Test", Rate: early.Rate, Upload: early.Upload}
+	last := stored{Flags: early, Decisions: started(t, stored{}, early, someTime, true).All()}
+	console := draft{Set: started(t, last, titled, someTime+900, false), now: someTime + 100}
+	console.put(titleKey, "Luxor")
+	if undone := overruledByFlags(console.Set); undone != nil {
+		t.Errorf("the flag decides %v", undone)
+	}
+}

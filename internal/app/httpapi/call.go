@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -29,6 +30,8 @@ type Call struct {
 	Console string
 	// Arrived is when the request reached this computer, even if this process was frozen then.
 	Arrived time.Time
+	// Began is the earliest sign of the request: its Umbra-Sent, or else the opening of its connection, if it is the first there.
+	Began time.Time
 
 	sent time.Time // by this computer's wall clock, or zero
 	conn net.Conn
@@ -59,14 +62,29 @@ func Direct[Body any](s *Server, name string, act func(Call, Body) error) {
 
 type connKey struct{}
 
+// connState is what the requests of one connection share. They come one after another.
+type connState struct {
+	socket   net.Conn
+	opened   time.Time
+	requests int
+}
+
 func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
+	return context.WithValue(ctx, connKey{}, &connState{socket: socketOf(conn), opened: time.Now()})
+}
+
+func connOf(r *http.Request) *connState {
+	state, _ := r.Context().Value(connKey{}).(*connState)
+	return cmp.Or(state, new(connState))
 }
 
 func callOf(r *http.Request) (Call, error) {
-	conn, _ := r.Context().Value(connKey{}).(net.Conn)
-	call := Call{Version: r.Header.Get("Umbra-Version"), Console: r.Header.Get("Umbra-Console"), conn: socketOf(conn)}
+	conn := connOf(r)
+	call := Call{Version: r.Header.Get("Umbra-Version"), Console: r.Header.Get("Umbra-Console"), conn: conn.socket}
 	call.Arrived = time.Now().Add(-waited(call.conn))
+	if call.Began = call.Arrived; conn.requests == 1 && conn.opened.Before(call.Arrived) {
+		call.Began = conn.opened
+	}
 	if len(call.Console) > maxConsoleBytes {
 		return call, errors.New("the header Umbra-Console may have 64 bytes")
 	}
@@ -76,6 +94,7 @@ func callOf(r *http.Request) (Call, error) {
 			return call, errors.New("the header Umbra-Sent must be a whole number of milliseconds, on the clock of directing.clock_ms in /status")
 		}
 		call.sent = time.UnixMilli(ms)
+		call.Began = call.sent
 	}
 	return call, nil
 }

@@ -2,10 +2,12 @@ package httpapi
 
 // Directing is what a console needs to direct the show.
 type Directing struct {
-	Version   string   `json:"version"`    // of the decisions that this status shows
-	ClockMS   int64    `json:"clock_ms"`   // this computer's wall clock
-	HadBackup bool     `json:"had_backup"` // a backup has run at some time
-	Earlier   []Marker `json:"earlier_markers"`
+	Version   string `json:"version"`    // of the decisions that this status shows
+	ClockMS   int64  `json:"clock_ms"`   // this computer's wall clock
+	HadBackup bool   `json:"had_backup"` // a backup has run at some time
+	// EndUnconfirmed says that the other origin may not know of the last end or reopening.
+	EndUnconfirmed bool     `json:"end_unconfirmed"`
+	Earlier        []Marker `json:"earlier_markers"`
 }
 
 // Marker is a named time, in Unix milliseconds on the origin's clock.

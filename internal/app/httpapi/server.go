@@ -69,11 +69,15 @@ func (s *Server) Guarded(pattern string, handler http.Handler) {
 var ErrNotSaved = errors.New("it could not be saved")
 
 // Unconfirmed is a control's error if it would do harm, which the caller has yet to accept.
-type Unconfirmed struct{ error }
+type Unconfirmed struct {
+	error
+	// Version is that of the decisions that the question is about.
+	Version string
+}
 
 // NeedsConfirming returns an Unconfirmed error that says what the harm is.
 func NeedsConfirming(format string, args ...any) error {
-	return Unconfirmed{fmt.Errorf(format, args...)}
+	return Unconfirmed{error: fmt.Errorf(format, args...)}
 }
 
 // Control adds POST /control/NAME, which decodes its JSON body and calls act.
@@ -96,6 +100,7 @@ func control[Body any](s *Server, name string, act func(*http.Request, Body) err
 		if err == nil {
 			err = act(r, body)
 		}
+		question, asks := errors.AsType[Unconfirmed](err)
 		switch {
 		case errors.Is(err, ErrNotSaved):
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
@@ -103,7 +108,8 @@ func control[Body any](s *Server, name string, act func(*http.Request, Body) err
 			http.Error(w, err.Error(), http.StatusGone) // browsers and curl --retry would send a 408 or a 503 again
 		case errors.Is(err, ErrStale):
 			http.Error(w, err.Error(), http.StatusPreconditionFailed)
-		case errors.As(err, new(Unconfirmed)):
+		case asks:
+			w.Header().Set("Umbra-Version", question.Version)
 			http.Error(w, err.Error(), http.StatusConflict)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -135,6 +141,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
+			connOf(r).requests++
 			handler.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

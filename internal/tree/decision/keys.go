@@ -29,7 +29,20 @@ const (
 	EndShown Key = endKind + "/shown"
 	// EndHeard is dated by when an origin followed an End that was made at the other. What it signed until then proves nothing.
 	EndHeard Key = endKind + "/heard"
+	// Conflict lists the kinds of decision that the operator made differently at the two origins. It is dated by when they found that out.
+	Conflict Key = "conflict"
 )
+
+// conflictShownFor is how long consoles tell of a Conflict.
+const conflictShownFor = 10 * time.Minute
+
+// Conflicts returns the kinds in a recent Conflict.
+func (s Set) Conflicts(now unit.Instant) []string {
+	if d := s.Get(Conflict); now.Sub(d.At).Abs() < conflictShownFor {
+		return strings.Fields(d.Value)
+	}
+	return nil
+}
 
 // RateValue returns a value for Rate.
 func RateValue(rate unit.Rate) string { return strconv.FormatInt(int64(rate), 10) }

@@ -83,7 +83,8 @@ type Broadcaster struct {
 	recall    notes.Recall
 	notesRead *chunk.Slice // the last that the stream has brought to Recall
 
-	service service
+	service     service
+	unconfirmed unconfirmed
 
 	record      chain.Record
 	signedRun   uint64                     // the last clock under which this node has begun a run

@@ -51,6 +51,9 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 	if now.Sub(c.last) > frozenAfter {
 		b.evidence.wokeAt = now
 		b.Feed.cadence.Froze(c.last, now)
+		if p := &b.partner; p.present(c.last) {
+			p.wokeStamp = uint64(now) + p.mask
+		}
 	}
 	c.last = now
 	return now

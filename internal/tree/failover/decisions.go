@@ -87,10 +87,13 @@ func (b *Broadcaster) takeDecisions(now unit.Instant, m *wire.Beacon) {
 
 // mergeDecisions is takeDecisions for a beacon that is no replay, and so shows whether the two origins agree.
 func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
+	before := b.cfg.Decisions
 	b.takeDecisions(now, m)
+	b.noteConflicts(now, before)
 	if b.partner.agrees() {
 		b.partner.agreedAt = m.Time
 		b.ending.agreed(now, m, b.cfg.Ended)
+		b.confirm(now)
 	}
 }
 

@@ -112,11 +112,16 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	clock, ahead := b.clockOfEnd()
 	b.saveClockOfEnd(clock)
 	now := b.wake(local)
+	set := b.cfg.Decisions
+	if set.Unheard(b.othersNumber()) { // the other origin may be cut off, though it has not been missed yet
+		set = b.withUntoldReport(now, set)
+	}
 	b.late.beforeEnd = b.othersProgress()
-	set := b.cfg.Decisions.WithEndAbove(decision.Date{Clock: clock, At: now.Add(ahead), Assumed: !b.hasMet(clock)}, e.at, ended)
+	set = set.WithEndAbove(decision.Date{Clock: clock, At: now.Add(ahead), Assumed: !b.hasMet(clock)}, e.at, ended)
 	if ended && b.mayHavePartner() {
 		set = b.withHeardAlone(set.Get(decision.End).At, set)
 	}
+	b.unconfirmed = unconfirmed{b.unconfirmed.made.Merge(set.Get(decision.End)), local}
 	b.adopt(b.withUntold(now, set))
 }
 

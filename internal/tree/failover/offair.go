@@ -175,8 +175,16 @@ func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.
 
 // withUntold adds to a set that an end which was made here has not reached the other origin. That one may never hear of it, and so never name its chunks.
 func (b *Broadcaster) withUntold(now unit.Instant, set decision.Set) decision.Set {
+	if !b.ending.untold || !b.mayHavePartner() || b.partner.present(now) {
+		return set
+	}
+	return b.withUntoldReport(now, set)
+}
+
+// withUntoldReport adds that word of the end that stands, once.
+func (b *Broadcaster) withUntoldReport(now unit.Instant, set decision.Set) decision.Set {
 	end := set.Get(decision.End).At
-	if !b.ending.untold || !b.mayHavePartner() || b.partner.present(now) || b.late.untoldEnd == end {
+	if b.late.untoldEnd == end {
 		return set
 	}
 	b.late.untoldEnd = end

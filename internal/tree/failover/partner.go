@@ -39,6 +39,8 @@ type partner struct {
 	agreedAt unit.Instant // the date of the last that showed the same decisions as this origin had
 	rumour   bool         // some beacon has come, which may have been a replay
 
+	wokeStamp uint64 // the stamp of the end of the last freeze that began while the other origin was present, or zero
+
 	nextPage int // the place of the next decisions to send
 
 	mask                     uint64 // a stamp is the time plus this

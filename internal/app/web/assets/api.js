@@ -5,10 +5,11 @@ const TIMEOUT_MS = 30000;
 
 /** An answer of umbra's that is an error. */
 export class Refusal extends Error {
-  /** @param {string} message @param {number} status the HTTP code */
-  constructor(message, status) {
+  /** @param {string} message @param {Response} response */
+  constructor(message, { status, headers }) {
     super(message);
     this.status = status;
+    this.headers = headers;
   }
 }
 
@@ -30,7 +31,7 @@ export async function send(path, { body, token, headers: given, timeoutMs = TIME
     if (error.name === "TimeoutError") throw new Error("No answer came in time.");
     throw new Error("umbra does not answer. Is it still running?");
   });
-  if (!response.ok) throw new Refusal((await response.text()).trim() || response.statusText, response.status);
+  if (!response.ok) throw new Refusal((await response.text()).trim() || response.statusText, response);
   return response;
 }
 

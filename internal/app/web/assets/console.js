@@ -20,6 +20,7 @@ import { showWarnings } from "./warnings.js";
 /** @param {Status | null} status @returns {[string, Tone]} */
 function describe(status) {
   if (!status) return ["No answer", "critical"];
+  if (status.state === "ended" && status.directing?.end_unconfirmed) return ["Ended here only", "degraded"];
   if (status.state === "ended") return ["Ended", "plain"];
   if (status.backup && !status.backup.acting) return ["Standing by", "plain"];
   return status.state === "live" ? ["On air", "good"] : ["No source", "degraded"];

@@ -2,7 +2,7 @@
 
 import { messageOf, Refusal, request } from "./api.js";
 import { find, say, show } from "./dom.js";
-import { offer, onConfirm, onSubmit } from "./forms.js";
+import { confirmed, offer, onSubmit } from "./forms.js";
 import { followClock, wallNow } from "./origin-clock.js";
 import { Token } from "./token.js";
 
@@ -10,6 +10,7 @@ import { Token } from "./token.js";
 export const token = new Token(sessionStorage, () => (triedRun = undefined));
 /** The origin's run for which the token was last tried. @type {string | undefined} */
 let triedRun;
+let stoodBy = false;
 
 /** Each telescope's addresses, as of the last unlock. @type {TelescopeAddresses[] | undefined} undefined while the page is locked */
 export let addresses;
@@ -32,7 +33,47 @@ export function control(name, body = {}, seen = version) {
   return request(`/control/${name}`, { body, token: token.value, headers, timeoutMs: ANSWER_WITHIN_MS });
 }
 
-/** Tells whether a control has done nothing because it would do harm that the operator has yet to accept. @param {unknown} error */
+/** Tells whether a control has done nothing because its subject was changed elsewhere. @param {unknown} error */
+export const isStale = (error) => error instanceof Refusal && error.status === 412;
+
+/** Fields that show a decision. It knows which version they showed when the operator began to change them. */
+export class Editor {
+  #fields;
+  #from = "";
+
+  /** @param {HTMLInputElement[]} fields */
+  constructor(fields) {
+    this.#fields = fields;
+  }
+
+  get edited() {
+    return this.#fields.filter((field) => field.value !== field.defaultValue);
+  }
+
+  /** Is called once the fields have been given a new status. */
+  shown() {
+    if (!this.edited.length) this.#from = version;
+  }
+
+  /** Runs a control with that version. @template T @param {(seen: string) => Promise<T>} act */
+  async save(act) {
+    const sentAt = version;
+    try {
+      const done = await act(this.#from);
+      this.#from = sentAt;
+      return done;
+    } catch (error) {
+      if (isStale(error)) this.#from = version; // the operator has now been told of the change
+      throw error;
+    }
+  }
+}
+
+/**
+ * Tells whether a control has done nothing because it would do harm that the operator has yet to accept.
+ * @param {unknown} error
+ * @returns {error is Refusal}
+ */
 export const needsConfirming = (error) => error instanceof Refusal && error.status === 409;
 
 /** Shows the controls and the encoder's addresses, which hold the stream key. */
@@ -74,6 +115,10 @@ export function showControls(status) {
     version = status.directing.version;
     followClock(status);
   }
+  // A refusal by an origin that stood by must not outlast its takeover.
+  const standsBy = status?.backup?.acting === false;
+  if (stoodBy && !standsBy) for (const id of ["cut-result", "rate-result", "announce-result", "programme-result"]) say(id, "", "plain");
+  stoodBy = standsBy;
   const canEnd = !!status && status.state !== "ended";
   const run = status?.origin?.run;
   const restarted = !!run && run !== triedRun;
@@ -93,8 +138,9 @@ onSubmit("unlock", async () => {
   await unlock();
   return "";
 });
-onConfirm("end", async () => {
-  await control("end");
+onSubmit("end", async () => {
+  const seen = version;
+  if (await confirmed("end-dialog")) await control("end", {}, seen);
   return "";
 });
 onSubmit("reopen", async () => {

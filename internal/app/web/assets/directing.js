@@ -1,7 +1,7 @@
 // The console's part of the programme: the title, the countdown, announcements and markers.
 
 import { messageOf, request } from "./api.js";
-import { control, needsConfirming, version } from "./controls.js";
+import { control, Editor, isStale, needsConfirming } from "./controls.js";
 import { fill, find, make, show, write } from "./dom.js";
 import { utc } from "./format.js";
 import { answer, confirmed, onSubmit, preset } from "./forms.js";
@@ -9,18 +9,19 @@ import { showNow } from "./origin-clock.js";
 
 const [title, starts, announcement, markName] = ["title", "starts", "announce-text", "mark-name"].map((id) => find(id, HTMLInputElement));
 
-/** The fields of the programme that the operator has changed. */
-const edited = () => [title, starts].filter((field) => field.value !== field.defaultValue);
-/** The version that those fields showed when the operator began to change them. */
-let editedFrom = "";
+const editor = new Editor([title, starts]);
+/** What those fields would show if they had not been changed. */
+let standing = "";
 
 /** @param {Status | null} status */
 export function showDirecting(status) {
   if (!status) return;
   const programme = status.programme ?? {};
-  preset(title, programme.title ?? "");
-  preset(starts, programme.starts_ms ? utc(programme.starts_ms) : "");
-  if (!edited().length) editedFrom = version;
+  // A field that is changed keeps its text until it is saved, wherever the focus goes.
+  if (!editor.edited.includes(title)) preset(title, programme.title ?? "");
+  if (!editor.edited.includes(starts)) preset(starts, programme.starts_ms ? utc(programme.starts_ms) : "");
+  editor.shown();
+  standing = `The title is now “${programme.title ?? ""}”, and the countdown is ${programme.starts_ms ? `to ${utc(programme.starts_ms)}` : "off"}.`;
   const earlier = status.directing?.earlier_markers ?? [];
   fill("markers", (programme.markers ?? []).map((marker) => markerRow(marker, "Remove")));
   fill("earlier-markers", earlier.map((marker) => markerRow(marker, "Put back")));
@@ -46,12 +47,10 @@ async function checkViewersSeeIt() {
 }
 
 onSubmit("programme", async () => {
-  const changes = edited().map((field) => ({ field, text: field.value }));
-  try {
-    await control("programme", Object.fromEntries(changes.map(({ field, text }) => [field.id, text])), editedFrom);
-  } finally {
-    editedFrom = version; // the operator has now been told of any change
-  }
+  const changes = editor.edited.map((field) => ({ field, text: field.value }));
+  await editor.save((seen) => control("programme", Object.fromEntries(changes.map(({ field, text }) => [field.id, text])), seen)).catch((error) => {
+    throw isStale(error) ? new Error(`${messageOf(error)}. ${standing}`) : error;
+  });
   for (const { field, text } of changes) field.defaultValue = text;
   await checkViewersSeeIt();
   return "Viewers see it now.";
@@ -69,15 +68,17 @@ onSubmit("announce", async () => {
 /** Marks the moment of the click. It asks before it moves a marker. @param {string} name */
 async function mark(name) {
   const time = showNow();
+  let asked;
   try {
     await control("mark", { name, move: false });
     return "Marked.";
   } catch (error) {
     if (!needsConfirming(error)) throw error;
+    asked = error.headers.get("Umbra-Version") ?? undefined;
     write({ "move-harm": messageOf(error) });
   }
   if (!await confirmed("move-dialog")) return "The marker stays where it is.";
-  await control("mark", { name, time });
+  await control("mark", { name, time }, asked);
   return "Moved.";
 }
 

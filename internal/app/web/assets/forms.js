@@ -5,19 +5,37 @@ import { find, make, say } from "./dom.js";
 
 /**
  * Runs act when the form is submitted, and shows its answer or its error in
- * the output named after the form.
+ * the output named after the form. A double click counts once.
  * @param {string} id
  * @param {() => Promise<string>} act
  */
 export function onSubmit(id, act) {
   const form = find(id, HTMLFormElement);
-  // An old answer must not stand beside new text.
-  form.addEventListener("input", () => say(`${id}-result`, "", "plain"));
-  form.addEventListener("submit", (event) => {
+  const contents = () => JSON.stringify([...form.querySelectorAll("input")].map((field) => field.value));
+  /** The last submission, until somebody types. @type {{sent: string, at: number, busy: boolean} | undefined} */
+  let last;
+  form.addEventListener("input", () => {
+    last = undefined;
+    say(`${id}-result`, "", "plain"); // an old answer must not stand beside new text
+  });
+  form.addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target instanceof HTMLButtonElement && last) event.preventDefault();
+  });
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    answer(`${id}-result`, act);
+    // act may empty or reset the form. A key that is pressed twice, or held, must not send that too.
+    if (last && (last.busy || last.sent !== contents() && performance.now() - last.at < REPEAT_WITHIN_MS)) {
+      last.at = performance.now();
+      return;
+    }
+    const own = (last = { sent: contents(), at: 0, busy: true });
+    await answer(`${id}-result`, act);
+    Object.assign(own, { at: performance.now(), busy: false });
   });
 }
+
+/** A press that comes this soon after an answer may be a slip of the finger. */
+const REPEAT_WITHIN_MS = 1000;
 
 /** Good news is shown for this long, since it may soon be untrue. An error stays. */
 const GOOD_FOR_MS = 8000;

@@ -1,18 +1,18 @@
 // The console's wall of telescopes: each one's picture and health, and the cuts between them.
 
 import { messageOf, send } from "./api.js";
-import { addresses, control, token, unlock } from "./controls.js";
+import { addresses, control, token, unlock, version } from "./controls.js";
 import { find, make, say, show, write } from "./dom.js";
 import { mbps } from "./format.js";
-import { onSubmit } from "./forms.js";
+import { confirmed, onSubmit } from "./forms.js";
 
 const wall = find("telescopes", HTMLUListElement);
 const PREVIEW = { width: 320, height: 180 };
 
-/** Uses a control, and shows why it failed, if it did. @param {string} name @param {string} telescope */
-async function act(name, telescope) {
+/** Uses a control, and shows why it failed, if it did. @param {string} name @param {string} telescope @param {string} [seen] */
+async function act(name, telescope, seen) {
   say("cut-result", "", "plain");
-  await control(name, { name: telescope }).catch((error) => say("cut-result", messageOf(error), "critical"));
+  await control(name, { name: telescope }, seen).catch((error) => say("cut-result", messageOf(error), "critical"));
 }
 
 /** @param {Telescope} telescope @param {boolean} showing whether this origin's pictures go to viewers @returns {[string, Tone]} */
@@ -38,12 +38,13 @@ class Tile {
   #setup = make("details");
   #shownAddresses = "";
   #drawing = false;
+  #connected = false;
   element = make("li", {}, this.#button, this.#figures, this.#trouble, this.#setup);
 
   /** @param {string} name */
   constructor(name) {
     this.name = name;
-    this.#button.addEventListener("click", () => act("cut", name));
+    this.#button.addEventListener("click", ({ detail }) => detail <= 1 && act("cut", name));
   }
 
   /** @param {Telescope} telescope @param {boolean} showing */
@@ -51,6 +52,7 @@ class Tile {
     const [state, tone] = describe(telescope, showing);
     const { number: key, width, height, fps, audio, warnings: [worst] } = telescope;
     setText(this.#title, `${key} · ${this.name || "Main encoder"}`);
+    this.#connected = telescope.connected;
     setText(this.#state, state);
     setText(this.#figures, telescope.sending && width ? `${width} × ${height}, ${fps} fps, ${mbps(telescope.mbps)}${audio ? "" : ", no sound"}` : "");
     setText(this.#trouble, worst ? `${worst.text} ${worst.advice ?? ""}` : "");
@@ -70,8 +72,13 @@ class Tile {
     if (this.#shownAddresses === (this.#shownAddresses = JSON.stringify(own ?? ""))) return;
     const fields = Object.entries({ RTMP: own?.rtmp_url, SRT: own?.srt_url, "Key for umbra send": own?.key }).filter(([, url]) => url)
       .map(([protocol, url]) => make("label", {}, `${protocol} (secret)`, make("input", { readonly: "", value: url ?? "" })));
-    const remove = make("button", { class: "danger" }, "Remove");
-    remove.addEventListener("click", () => act("remove-telescope", this.name));
+    const remove = /** @type {HTMLButtonElement} */ (make("button", { class: "danger" }, "Remove"));
+    remove.addEventListener("click", async ({ detail }) => {
+      if (detail > 1) return; // another telescope's button may have moved under the pointer
+      const seen = version;
+      write({ "remove-question": `Shut ${this.name} out?` });
+      if (!this.#connected || await confirmed("remove-dialog")) act("remove-telescope", this.name, seen);
+    });
     this.#setup.replaceChildren(make("summary", {}, "Its address"), make("div", { class: "stack" }, ...fields, remove));
   }
 
@@ -113,6 +120,8 @@ let names = new Map();
 export function showTelescopes(status) {
   const all = status?.telescopes ?? [];
   names = new Map(all.map(({ name, number }) => [String(number), name]));
+  // Another console may have added one. If this fails, the next status tries again.
+  if (addresses && all.some(({ name }) => name && !addresses?.some((own) => own.name === name))) unlock().catch(() => {});
   const listed = all.length > 1 ? all.filter(({ name, connected }) => name || connected) : [];
   tiles = listed.map(({ name }) => tiles.find((tile) => tile.name === name) ?? new Tile(name));
   if (tiles.length !== wall.children.length || tiles.some((tile, i) => tile.element !== wall.children[i])) {
@@ -137,7 +146,9 @@ addEventListener("keydown", (event) => {
 
 onSubmit("add-telescope", async () => {
   const field = find("telescope-name", HTMLInputElement);
+  const listed = [...names.values()].find((name) => name.toLowerCase() === field.value.trim().toLowerCase());
   await control("add-telescope", { name: field.value });
+  if (listed) throw new Error(`There is already a telescope called ${listed}. Choose another name.`);
   await unlock();
   field.value = "";
   return "Added. Its address is under its picture, at the top of this page.";
