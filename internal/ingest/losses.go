@@ -54,6 +54,9 @@ func (s *session) countLosses(err error) {
 	}
 	whole := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) // all that was sent has come
 	broke := !whole && s.err == nil && s.ctx.Err() == nil
+	if hungUpOn := s.ctx.Err() != nil && time.Since(s.lastAt) < stallAfter; !whole && hungUpOn && media.TicksOf(s.repairWait) >= leastCutOff {
+		sw.lost.Add(int64(media.TicksOf(s.repairWait))) // the protocol still held that much
+	}
 	if !whole && (s.bytes.overflowed.Load() || s.heldMore) || broke && !s.pace.lastHeld.IsZero() {
 		sw.lost.Add(int64(media.Second))
 		sw.unmeasured.Add(1)

@@ -58,7 +58,7 @@ type session struct {
 	bytes    *readAhead
 	// recording says that the input is a file, whose pictures get no older by waiting.
 	recording bool
-	// repairWait is how long the protocol has held each picture because its encoder is far away.
+	// repairWait is how long the protocol has held each picture because its encoder is far away, or has asked for that.
 	repairWait time.Duration
 	// unaired is how much video was left when the origin hung up, and wasOnAir says that the last picture before it was on air.
 	unaired  media.Ticks
@@ -257,7 +257,6 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	if !s.recording {
 		held, unread = s.bytes.heldBefore(made), s.bytes.came.unread
 		s.judgeHold(now, held+unread)
-		held += s.repairWait
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
@@ -299,7 +298,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
-		made: made, held: held, unread: unread, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held + unread, burst: burst,
+		made: made.Add(-s.repairWait), held: held, unread: unread, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held + unread, burst: burst,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))

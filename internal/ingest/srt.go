@@ -34,7 +34,7 @@ type SRTListener struct {
 
 // ListenSRT binds a UDP address. The caller must go on to call Serve, which releases it.
 func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
-	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil), limit: srt.DefaultConfig().PeerIdleTimeout + mostSRTLatency}}
+	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil)}}
 	l.greetings = &greetings{Logger: l.drainer}
 	resolved, err := net.ResolveUDPAddr("udp", addr) // the library takes no names
 	if err == nil {
@@ -81,6 +81,15 @@ func (in *input) SRTURL(addr string) string {
 // Serve takes encoders until ctx ends. It returns nil once the Sink is no longer in use.
 // The library gives its socket up at any error in reading, so Serve then opens it again.
 func (l *SRTListener) Serve(ctx context.Context) error {
+	if l.in.recorder != nil { // it outlasts ctx, so it can take what the encoders have been told has arrived
+		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		defer context.AfterFunc(ctx, func() {
+			l.drainer.finish()
+			stop()
+		})()
+		ctx = reading
+	}
 	for {
 		err := l.accept(ctx)
 		for err != nil && ctx.Err() == nil {
@@ -107,7 +116,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		latency := latencyFor(l.greetings.roundTrip(req))
+		latency := max(latencyFor(l.greetings.roundTrip(req)), askedLatency(req))
 		setLatency(req, latency)
 		src := source{"SRT", req.RemoteAddr().String()}
 		input := l.in.admit(src, func(i *input) bool { return i.admits(req) })
@@ -128,7 +137,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 		running.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			stream, done := l.drainer.follow(conn)
+			stream, done := l.drainer.follow(conn, latency)
 			defer done()
 			session := input.newSession(ctx, src, func() { conn.Close() })
 			session.key = input.key()

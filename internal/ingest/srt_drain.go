@@ -30,30 +30,42 @@ var errNoGoodbye = &net.OpError{Op: "read", Net: "srt", Err: errors.New("the cal
 // drainer is the Logger of a listener. It logs nothing.
 type drainer struct {
 	srt.Logger
-	limit time.Duration // after this much silence the library closes the connection in any case
-	calls sync.Map      // *srtCall by socket id, for as long as each is read
+	calls sync.Map // *srtCall by socket id, for as long as each is read
 }
 
 func (d *drainer) Print(topic string, socket uint32, _ int, _ func() string) {
 	if topic != hangUpTopic {
 		return
 	}
-	if call, ok := d.calls.Load(socket); ok {
-		call.(*srtCall).hungUp.Store(true)
+	if found, ok := d.calls.Load(socket); ok {
+		call := found.(*srtCall)
+		call.hungUp.Store(true)
+		call.await(func() bool { return call.taken.Load() >= call.received() })
 	}
-	for deadline := time.Now().Add(d.limit); time.Now().Before(deadline); time.Sleep(drainPoll) {
-		if call, ok := d.calls.Load(socket); !ok || call.(*srtCall).drained() {
-			return
-		}
+}
+
+// finish ends each call after the packets that have come so far, and waits until those have been read.
+func (d *drainer) finish() {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, found := range d.calls.Range {
+		call := found.(*srtCall)
+		calls.Go(func() {
+			received := call.received()
+			call.await(func() bool { return call.taken.Load() >= received })
+			call.hungUp.Store(true)
+			call.conn.Close()
+			call.await(func() bool { return false })
+		})
 	}
 }
 
 // follow returns conn's stream, whose end is put off until all of it is read or done is called.
-func (d *drainer) follow(conn srt.Conn) (call *srtCall, done func()) {
-	call = &srtCall{conn: conn, queue: make(chan packet.Packet, queuedPackets)}
-	d.calls.Store(conn.SocketId(), call)
+func (d *drainer) follow(conn srt.Conn, latency time.Duration) (call *srtCall, done func()) {
 	stop := make(chan struct{})
-	go call.take(stop)
+	call = &srtCall{conn: conn, latency: latency, stopped: stop, queue: make(chan packet.Packet, queuedPackets)}
+	d.calls.Store(conn.SocketId(), call)
+	go call.take()
 	return call, func() {
 		close(stop)
 		d.calls.Delete(conn.SocketId())
@@ -62,18 +74,20 @@ func (d *drainer) follow(conn srt.Conn) (call *srtCall, done func()) {
 
 // srtCall reads a caller's stream, and counts the packets that it has taken from the library.
 type srtCall struct {
-	conn  srt.Conn
-	queue chan packet.Packet
-	err   error // why queue was closed
-	rest  bytes.Buffer
-	taken atomic.Uint64
+	conn    srt.Conn
+	latency time.Duration
+	stopped <-chan struct{} // closed once the stream is no longer read
+	queue   chan packet.Packet
+	err     error // why queue was closed
+	rest    bytes.Buffer
+	taken   atomic.Uint64
 	// hungUp says that the caller said goodbye. The library gives io.EOF also for one that has only fallen silent.
 	hungUp atomic.Bool
 	begun  bool
 	next   uint32 // the sequence number that follows the last packet's
 }
 
-func (c *srtCall) take(stop <-chan struct{}) {
+func (c *srtCall) take() {
 	defer close(c.queue)
 	for {
 		var p packet.Packet
@@ -83,7 +97,7 @@ func (c *srtCall) take(stop <-chan struct{}) {
 		select {
 		case c.queue <- p:
 			c.taken.Add(1)
-		case <-stop:
+		case <-c.stopped:
 			c.err = net.ErrClosed
 			return
 		}
@@ -110,8 +124,23 @@ func (c *srtCall) Read(p []byte) (int, error) {
 	return c.rest.Read(p)
 }
 
-func (c *srtCall) drained() bool {
+// await returns once a condition holds, the stream is no longer read, or the library would have given a silent caller up.
+func (c *srtCall) await(holds func() bool) {
+	limit := time.After(srt.DefaultConfig().PeerIdleTimeout + max(c.latency, mostSRTLatency))
+	for !holds() {
+		select {
+		case <-time.After(drainPoll):
+		case <-c.stopped:
+			return
+		case <-limit:
+			return
+		}
+	}
+}
+
+// received counts the packets that have reached the library.
+func (c *srtCall) received() uint64 {
 	var stats srt.Statistics
 	c.conn.Stats(&stats)
-	return c.taken.Load() >= stats.Accumulated.PktRecvUnique
+	return stats.Accumulated.PktRecvUnique
 }

@@ -55,7 +55,7 @@ func TestSRTRepairsLossesAfterTheEncodersClockHasDrifted(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	call, done := l.drainer.follow(conn)
+	call, done := l.drainer.follow(conn, leastSRTLatency)
 	defer done()
 	began := time.Now()
 	for inARow := 0; inARow < 400 || time.Since(began) < 4*time.Second; inARow++ {

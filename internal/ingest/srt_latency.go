@@ -11,6 +11,7 @@ import (
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 
 	"umbra/internal/base/bounded"
 )
@@ -58,6 +59,17 @@ func (g *greetings) roundTrip(req srt.ConnRequest) time.Duration {
 	for _, first := range g.recent {
 		if strings.Contains(first.text, caller) {
 			return time.Since(first.at)
+		}
+	}
+	return 0
+}
+
+// askedLatency returns the latency that the encoder wants. The library agrees to it if it is the longer one.
+func askedLatency(req srt.ConnRequest) time.Duration {
+	field := reflect.Indirect(reflect.ValueOf(req)).FieldByName("handshake")
+	if field.IsValid() && field.Type() == reflect.TypeFor[*packet.CIFHandshake]() {
+		if asked := (*packet.CIFHandshake)(field.UnsafePointer()).SRTHS; asked != nil {
+			return time.Duration(asked.SendTSBPDDelay) * time.Millisecond
 		}
 	}
 	return 0

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -104,4 +105,64 @@ func TestAnSRTEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 	if took := time.Since(began); took > queued*time.Second*3/4 {
 		t.Errorf("it took %v", took)
 	}
+}
+
+// recordingRig is a rig whose Sink is a Recorder.
+type recordingRig struct{ *rig }
+
+func (recordingRig) HoldUntil(time.Time) {}
+func (recordingRig) Full() bool          { return false }
+
+// sendWithLatency sends a stream at once, and returns when the listener has all of it.
+func sendWithLatency(r *rig, l *SRTListener, stream []byte, latency time.Duration) srt.Conn {
+	config := srt.DefaultConfig()
+	config.Passphrase, config.Latency = testKey, latency
+	conn, err := srt.Dial("srt", l.Addr().String(), config)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(func() { conn.Close() })
+	var sent uint64
+	for packets := range slices.Chunk(stream, 7*packetSize) {
+		conn.Write(packets)
+		sent++
+	}
+	r.until("the packets", func() bool {
+		call, found := l.drainer.calls.Load(conn.PeerSocketId())
+		return found && call.(*srtCall).received() >= sent
+	})
+	return conn
+}
+
+func TestPicturesAreDatedBeforeTheLatencyThatAnSRTEncoderAsksFor(t *testing.T) {
+	t.Parallel()
+	const latency = 6 * time.Second
+	r, source := newRig(t), encode(t, good+"-t 1")
+	l, err := r.ListenSRT("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.serve(l.Serve)
+	sendWithLatency(r, l, source, latency).Close()
+	r.untilLeft(1)
+	r.wantPictures(source)
+	if first := r.made()[0]; first.began.Sub(first.start.Made) < latency-leastSRTLatency {
+		t.Errorf("it is dated %v before it was let go", first.began.Sub(first.start.Made))
+	}
+}
+
+func TestARecorderThatIsStoppedTakesWhatSRTStillHolds(t *testing.T) {
+	t.Parallel()
+	r, source := newRig(t), encode(t, good+"-t 1")
+	r.Ingest = New(Config{Sink: recordingRig{r}, Key: testKey, Rate: r.rate, Health: r.health, Log: r.switcher.log})
+	l, err := r.ListenSRT("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	r.serve(func(context.Context) error { return l.Serve(ctx) })
+	sendWithLatency(r, l, source, 3*time.Second)
+	stop()
+	r.untilLeft(1)
+	r.wantPictures(source)
 }
