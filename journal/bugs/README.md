@@ -12,6 +12,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` published a sender's log with the stream key](add-publishes-senders-log.md)
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
+- [Ctrl-C at a sender dropped the frames that SRT held](srt-ctrl-c-drops-frames.md)
+- [SRT's latency moved each end and reopening](srt-latency-publishes-off-air.md)
+- [A file with another second's bytes was archived as its own](stale-tape-file.md)
+- [One unreadable note kept a sender from starting](unreadable-note-stops-sender.md)
+- [A drop lost frames of a camera with over 255 a second](very-fast-camera-loses-frames.md)
 - [A ZIP file of small frames cost keepers many times its size](zip-fetches-pieces-again.md)
 - [`verify` called a damaged file superseded](damage-called-superseded.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)

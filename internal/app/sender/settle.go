@@ -129,7 +129,7 @@ func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Reques
 			made, s.Lead = made.Add(-held), s.Lead-held
 		}
 		request.Seconds = append(request.Seconds, uplink.Second{
-			Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures,
+			Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures, Print: s.Print,
 			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated,
 		})
 	}

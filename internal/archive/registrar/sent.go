@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ type sentSeconds struct {
 	held     map[sent.ID]heldSecond
 	archived map[sent.ID]uint8        // how many pictures
 	aired    map[int64][]chunk.Moment // by airedSlot, of chunks from any source
+	// uncounted has the prints of the archived chunks that have more pictures than can be counted.
+	uncounted map[sent.ID][]uint32
 	// continued has the date of each archived chunk that is no break, under the number of the chunk before. A long exposure lasts until then.
 	continued map[uint64]unit.Instant
 
@@ -39,7 +42,7 @@ type sentSeconds struct {
 // heldSecond is the longest chunk of a second that this process has been given.
 type heldSecond struct {
 	name     string
-	pictures uint8
+	pictures media.Pictures
 	askedAt  time.Duration // first, or last while it was in the spool's queue; in node time
 }
 
@@ -64,22 +67,22 @@ func (s *sentSeconds) lock() {
 	s.mu.Lock()
 	if s.held == nil {
 		s.held, s.archived, s.aired = map[sent.ID]heldSecond{}, map[sent.ID]uint8{}, map[int64][]chunk.Moment{}
-		s.continued = map[uint64]unit.Instant{}
+		s.continued, s.uncounted = map[uint64]unit.Instant{}, map[sent.ID][]uint32{}
 	}
 }
 
 // hold notes a chunk that is on its way to keepers.
 func (s *sentSeconds) hold(c *chunk.Chunk, record chain.Record) {
-	id, pictures := record.Tape.Second(c.Seq), uint8(0)
+	id, pictures := record.Tape.Second(c.Seq), media.Pictures{}
 	if !id.IsZero() {
-		pictures = media.PicturesOf(c.Bytes()).Count
+		pictures = media.PicturesOf(c.Bytes())
 	}
 	s.lock()
 	defer s.mu.Unlock()
 	if !record.Late {
 		s.noteAired(chunk.Moment{Seq: c.Seq, Time: c.Time})
 	}
-	if !id.IsZero() && pictures >= s.held[id].pictures {
+	if !id.IsZero() && pictures.Count >= s.held[id].pictures.Count {
 		s.held[id] = heldSecond{name: catalogue.ChunkName(c.Run, c.Seq), pictures: pictures}
 	}
 }
@@ -99,9 +102,20 @@ func (s *sentSeconds) noteArchived(it catalogue.Item) {
 		return
 	}
 	s.archived[id] = max(s.archived[id], it.Facts.Count)
-	if s.held[id].pictures <= it.Facts.Count {
+	if it.Facts.Count == math.MaxUint8 {
+		s.uncounted[id] = append(s.uncounted[id], it.Facts.Print)
+	}
+	if s.hasArchived(id, s.held[id].pictures) {
 		delete(s.held, id)
 	}
+}
+
+// hasArchived reports whether some archived chunk has all those pictures of a second. The caller holds mu.
+func (s *sentSeconds) hasArchived(id sent.ID, pictures media.Pictures) bool {
+	if pictures.Count == math.MaxUint8 {
+		return slices.Contains(s.uncounted[id], pictures.Print)
+	}
+	return s.archived[id] >= max(1, pictures.Count)
 }
 
 // ReadSent takes the entries that have come since its last call, for FateOf and HadPicture.
@@ -136,9 +150,9 @@ func (r *Registrar) FateOf(second sent.Second) sent.Fate {
 	defer s.mu.Unlock()
 	held, isHeld := s.held[second.ID]
 	switch {
-	case s.archived[second.ID] >= max(1, second.Pictures):
+	case s.hasArchived(second.ID, media.Pictures{Count: second.Pictures, Print: second.Print}):
 		return sent.Archived
-	case !isHeld || held.pictures < second.Pictures:
+	case !isHeld || held.pictures.Count < second.Pictures || second.Pictures == math.MaxUint8 && held.pictures.Print != second.Print:
 		return sent.Wanted
 	case held.askedAt == 0 || r.stream.spool.holds(held.name):
 		held.askedAt = r.Now()

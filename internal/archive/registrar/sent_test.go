@@ -5,6 +5,9 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
 )
 
 func TestTheShowHasAPictureOnlyWhileAChunkLasts(t *testing.T) {
@@ -15,6 +18,19 @@ func TestTheShowHasAPictureOnlyWhileAChunkLasts(t *testing.T) {
 	for at, want := range map[unit.Instant]bool{27.9e9: false, 28.99e9: true, 30.1e9: true, 30.5e9: false, 34.5e9: false, 42e9: true, 47e9: false} {
 		if s.hadPicture(at) != want {
 			t.Errorf("at %v it says %v", at.Sub(0), !want)
+		}
+	}
+}
+
+func TestTheStartOfAVeryFastCamerasSecondIsNotTakenForAllOfIt(t *testing.T) {
+	r := &Registrar{stream: &stream{feed: NewFeed()}}
+	second := sent.Second{ID: sent.ID{Tape: 7, Number: 1}, Pictures: 255, Print: 2}
+	link := chain.Record{Tape: chain.TapeFor(1, second.ID, 0)}.Link()
+	for i, want := range []sent.Fate{sent.Wanted, sent.Archived} {
+		facts := catalogue.ChunkFacts{Link: link, Pictures: media.Pictures{Count: 255, Print: uint32(1 + i)}}
+		r.stream.feed.sent.noteArchived(catalogue.Item{File: &catalogue.File{Seq: 1, Facts: facts}})
+		if got := r.FateOf(second); got != want {
+			t.Errorf("after chunk %d its fate is %d, not %d", 1+i, got, want)
 		}
 	}
 }

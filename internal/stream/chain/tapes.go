@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (m *merger) withTapes(show []*second, all []second, everySender bool) []*se
 func tapesOf(show []*second, all []second) (tapes [][]*second, best map[sent.ID]*second) {
 	best = map[sent.ID]*second{}
 	consider := func(s *second) {
-		if old := best[s.sent]; !s.sent.IsZero() && (old == nil || s.Count > old.Count) {
+		if old := best[s.sent]; !s.sent.IsZero() && (old == nil || s.mayOutlast(old)) {
 			best[s.sent] = s
 		}
 	}
@@ -159,4 +160,10 @@ func (s *second) liesUnder(last *second) bool {
 // runsInto reports whether another source's chunk begins before this one's middle.
 func (s *second) runsInto(next *second) bool {
 	return s.yieldsTo(next) && next.after(s) < s.length/2
+}
+
+// mayOutlast reports whether a chunk has more of a sender's second than one with a lower number. If both have more pictures
+// than can be counted, it was signed because the other was cut short. One that came late never is.
+func (s *second) mayOutlast(old *second) bool {
+	return s.Count > old.Count || s.Count == math.MaxUint8 && !old.SentLate()
 }

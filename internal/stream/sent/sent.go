@@ -31,6 +31,8 @@ type Second struct {
 	Span, Lead time.Duration
 	// Pictures is its media.Pictures.Count. A chunk with its ID and fewer pictures is only its start.
 	Pictures uint8
+	// Print is its media.Pictures.Print. Only that tells it from its start if it has more pictures than can be counted.
+	Print uint32
 	// Late is how long after Made its first picture came to the sender, and Took is how long after that its last one came.
 	Late, Took time.Duration
 	// Delay says whether Made or that arrival is when the pictures were taken.

@@ -196,3 +196,46 @@ func (s slowFile) WriteAt(data []byte, at int64) (int, error) {
 	time.Sleep(s.delay)
 	return s.File.WriteAt(data, at)
 }
+
+func TestAFileWithAnotherSecondsBytesCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		record(s, 2)
+		s.Close()
+		first, _ := disk.ReadFile(fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 1}), maxFileBytes)
+		overwrite(t, fsys, secondFile(sent.ID{Tape: s.Tape(), Number: 2}), 0, string(first))
+		expect(t, open(t, fsys), "[1:3] lost 1")
+	})
+}
+
+// badFileFS fails to open one file.
+type badFileFS struct {
+	disk.FS
+	bad string
+}
+
+func (b badFileFS) OpenFile(name string, flag int) (disk.File, error) {
+	if name == b.bad {
+		return nil, errors.New("input/output error")
+	}
+	return b.FS.OpenFile(name, flag)
+}
+
+func TestAnUnreadableNoteStopsNeitherRecordingNorDelivery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		s := open(t, fsys)
+		old := s.Tape()
+		record(s, 2)
+		s.Close()
+		s = open(t, badFileFS{fsys, noteFile(old)})
+		s.Claim(Owner{"eclipse", "east"})
+		record(s, 1)
+		expect(t, s, "[1:3 2:3 1:3] lost 0")
+		settleAll(s, sent.Archived)
+		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Unread}}) {
+			t.Errorf("it sets aside %q", got)
+		}
+	})
+}

@@ -88,6 +88,8 @@ type header struct {
 	Delay slicer.Delay  `cbor:"5,keyasint"`
 	// Given repeats the note's, in case that is lost.
 	Given string `cbor:"6,keyasint"`
+	// Of is the name of the file, since a card may give it another's bytes after a power cut.
+	Of string `cbor:"7,keyasint"`
 }
 
 func checksum(head, value []byte) uint32 {

@@ -20,6 +20,7 @@ type Second struct {
 	Made       unit.Instant
 	Span, Lead time.Duration
 	Pictures   uint8
+	Print      uint32
 	Late, Took time.Duration
 	Delay      slicer.Delay
 	Undated    bool
@@ -28,9 +29,10 @@ type Second struct {
 // describe fills in what the chunk says. pictures stays zero if it has none.
 func (c *second) describe(chunk []byte) {
 	span, isVideo := media.Span(chunk)
-	c.described, c.span, c.pictures = true, span, 0
+	c.described, c.span, c.pictures, c.print = true, span, 0, 0
 	if isVideo {
-		c.pictures = media.PicturesOf(chunk).Count
+		pictures := media.PicturesOf(chunk)
+		c.pictures, c.print = pictures.Count, pictures.Print
 	}
 }
 
@@ -42,7 +44,7 @@ func (s *Spool) description(c *second) Second {
 		held = min(max(0, c.Made.Sub(followed)), c.Lead)
 	}
 	return Second{
-		ID: c.ID, Made: c.Made.Add(-held), Span: c.span, Lead: c.Lead - held, Pictures: c.pictures,
+		ID: c.ID, Made: c.Made.Add(-held), Span: c.span, Lead: c.Lead - held, Pictures: c.pictures, Print: c.print,
 		Late: c.Late, Took: c.Took, Delay: c.Delay, Undated: s.isUndated(c.tape),
 	}
 }
@@ -96,6 +98,9 @@ func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
 	before, _ := s.cfg.Folder()
 	file, err := readSecond(s.cfg.FS, secondFile(c.ID))
 	after, away := s.cfg.Folder()
+	if file.Of != "" && file.Of != secondFile(c.ID) {
+		file = stored{ended: true}
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = away
 	}
@@ -104,13 +109,13 @@ func (s *Spool) readFile(c *second) (_ Second, chunk []byte) {
 	if s.unreadable = err; err != nil || c.state != owed || before != s.folder || after != s.folder {
 		return Second{}, nil
 	}
-	known, pictures := c.described, c.pictures
+	known, print := c.described, c.print
 	if !known {
 		c.header = file.header
 	}
 	c.describe(file.chunk)
 	endsTape := c.Number == c.tape.last && !file.ended && !c.isOnDisk() // the sender stopped within it
-	if known && c.pictures < pictures || !known && !file.whole && !endsTape {
+	if known && c.print != print || !known && !file.whole && !endsTape {
 		s.countLoss(c)
 	}
 	if c.pictures == 0 {

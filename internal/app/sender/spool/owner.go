@@ -48,6 +48,7 @@ const (
 	Unchecked   Reason = "may be from off air, since this computer restarted before its clock was ever compared with an origin's: " + watchAndDecide
 	Unexplained Reason = "may be from off air, since it came long after its timestamps, and the broadcast was ended or reopened in between: " + watchAndDecide
 	ShutOut     Reason = "cannot be archived, since the archive is closed: its copy in " + LeftOutFolder + " can be played, and added to another archive as a file"
+	Unread      Reason = "may have more seconds than could be found, since the disk fails to read that folder: check the drive and run 'umbra send' again, or delete the folder"
 	Elsewhere   Reason = "is on a drive that is no longer at that path: mount that one, and run 'umbra send' again"
 
 	watchAndDecide = "watch its copy in " + LeftOutFolder + ", and then give its folder to --accept to have its dates decide, or delete it"

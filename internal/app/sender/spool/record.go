@@ -75,8 +75,9 @@ func (s *Spool) BeginChunk(st ingest.Start) {
 	s.own.last++
 	s.own.known = s.own.known.with(s.own.last)
 	late := time.Since(st.Made)
-	c := &second{ID: sent.ID{Tape: s.own.id, Number: s.own.last}, tape: s.own, start: st, header: header{
-		Made: s.cfg.Now().Add(-late), Lead: st.Lead + st.Held + st.Unread, Late: max(0, late), Delay: st.Delay, Given: s.cfg.Given,
+	id := sent.ID{Tape: s.own.id, Number: s.own.last}
+	c := &second{ID: id, tape: s.own, start: st, header: header{
+		Made: s.cfg.Now().Add(-late), Lead: st.Lead + st.Held + st.Unread, Late: max(0, late), Delay: st.Delay, Given: s.cfg.Given, Of: secondFile(id),
 	}}
 	if st.Delay == slicer.Unexplained {
 		s.unexplained = append(s.unexplained, c)

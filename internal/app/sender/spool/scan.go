@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"umbra/internal/base/disk"
 	"umbra/internal/stream/sent"
 )
 
@@ -21,6 +22,8 @@ const unscanned = -1
 type found struct {
 	note  note
 	sizes map[uint32]int64 // of the seconds' files, by number
+	// unread says that the disk has failed to give the note, or the list of files.
+	unread bool
 }
 
 // scan takes up the tapes in the folder that has the given number from Config.Folder. Only Open and the writer call it.
@@ -40,12 +43,15 @@ func (s *Spool) scan(folder int) error {
 			}
 		}
 	}
+	if now, err := s.cfg.Folder(); err != nil || now != folder {
+		return cmp.Or(err, errUnscanned)
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(tapes)) {
 		if s.tapeOf(id) == nil {
-			s.addTape(id, tapes[id].note)
+			s.addTape(id, tapes[id])
 		}
 	}
 	var more []*second
@@ -64,10 +70,11 @@ func (s *Spool) readTape(id uint64) (f found, _ error) {
 	if slices.Contains(names, noteName) {
 		f.note, err = readNote(s.cfg.FS, id)
 	}
-	if err != nil {
+	if errors.Is(err, disk.ErrVersion) {
 		return f, err
 	}
-	f.sizes = map[uint32]int64{}
+	f.sizes, f.unread = map[uint32]int64{}, err != nil
+	empty := true
 	for _, name := range names {
 		bare, putBack := strings.CutSuffix(name, leftOutSuffix) // by the user, from LeftOutFolder
 		number, ok := secondNamed(bare)
@@ -83,24 +90,25 @@ func (s *Spool) readTape(id uint64) (f found, _ error) {
 		f.sizes[number], _ = s.cfg.FS.Size(file) // it is only shown, and reading the file reports any fault
 		if f.note.Given == "" {                  // the note is lost
 			second, err := readSecond(s.cfg.FS, file)
-			if err != nil || len(second.chunk) > 0 {
-				f.note.Given = cmp.Or(second.Given, "unknown")
-			}
+			f.note.Given, empty = second.Given, empty && err == nil && len(second.chunk) == 0
 		}
 	}
-	f.note.Given = cmp.Or(f.note.Given, s.cfg.Given) // a tape with no picture may be anybody's
+	if empty { // a tape with no picture may be anybody's
+		f.note.Given = cmp.Or(f.note.Given, s.cfg.Given)
+	}
 	return f, nil
 }
 
 // addTape takes the note of an earlier start. The caller holds mu.
-func (s *Spool) addTape(id uint64, n note) {
+func (s *Spool) addTape(id uint64, f found) {
+	n := f.note
 	if n.Followed == 0 {
 		n.Followed = s.started
 		if s.isOfThisBoot(n) {
 			n.Followed = s.started.Add(n.Boot.At.Sub(s.cfg.Boot.At))
 		}
 	}
-	s.tapes, s.lost = append(s.tapes, &tape{id: id, note: n}), s.lost.plus(n.Missing)
+	s.tapes, s.lost = append(s.tapes, &tape{id: id, note: n, unread: f.unread}), s.lost.plus(n.Missing)
 }
 
 // takeUp returns the seconds that are new to the spool. The caller holds mu.

@@ -68,6 +68,8 @@ type Spool struct {
 type tape struct {
 	id   uint64
 	note note
+	// unread says that the disk has failed to give the note. That is then left as it is, for a later start.
+	unread bool
 	// written is the note as the disk has it. Only the writer uses it.
 	written []byte
 	// aside says why some of its seconds stay on the disk, and are not in Spool.owed. It is empty if none does.
@@ -95,6 +97,7 @@ type second struct {
 	size     int64
 	span     time.Duration
 	pictures uint8
+	print    uint32
 	// described says that all of the above is filled in. That of an open second is not, nor that of a file which has not been read.
 	described bool
 	// askedAs is the Delay with which Owed last listed it.
@@ -200,6 +203,9 @@ func (s *Spool) Status() Status {
 	for _, t := range s.tapes {
 		if t.aside != "" {
 			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), t.aside})
+		}
+		if t.unread {
+			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), Unread})
 		}
 		if len(t.elsewhere) > 0 {
 			status.Aside = append(status.Aside, Aside{tapeFolder(t.id), Elsewhere})

@@ -310,7 +310,7 @@ func (w *writer) writeNotes() (failure error) {
 // writeNote returns the chore that makes a changed note safe, or nil.
 func (w *writer) writeNote(t *tape, n note) (sync func(), _ error) {
 	data := n.encode()
-	if bytes.Equal(data, t.written) {
+	if t.unread || bytes.Equal(data, t.written) {
 		return nil, nil
 	}
 	file, err := w.cfg.FS.OpenFile(noteFile(t.id), os.O_WRONLY|os.O_CREATE)
@@ -353,7 +353,7 @@ func (w *writer) tidy() {
 		n := t.note
 		w.mu.Unlock()
 		names, err := w.cfg.FS.ReadDir(tapeFolder(t.id))
-		if err == nil && len(n.Saved) == 0 && !slices.ContainsFunc(names, func(name string) bool { return name != noteName }) {
+		if err == nil && !t.unread && len(n.Saved) == 0 && !slices.ContainsFunc(names, func(name string) bool { return name != noteName }) {
 			w.cfg.FS.Remove(noteFile(t.id))
 			w.cfg.FS.Remove(tapeFolder(t.id))
 			continue

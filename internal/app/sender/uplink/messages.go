@@ -127,6 +127,7 @@ type Second struct {
 	Made       unit.Instant
 	Span, Lead time.Duration
 	Pictures   uint8
+	Print      uint32
 	Late, Took time.Duration
 	Delay      sent.Delay
 	Undated    bool
