@@ -49,9 +49,11 @@ func newArchiveExport() *cobra.Command {
 				if oneTelescope {
 					p.keepSentBy(telescope)
 				}
+				whole := p.items
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
 				part := chain.PartOf(p.items, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, EverySender: oneTelescope})
+				part.BeginAtKeyframe(whole)
 				p.items, numbers.spare = part.Show, spareAmong(p.items, part.Show)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")

@@ -20,7 +20,7 @@ var noteTexts = map[chain.Kind]string{
 	chain.MaybeOffAir: "kept, because by their dates they were on air. But their origin had not heard of an end, and it is unknown how the two origins' clocks compared",
 	chain.MaybeOnAir:  "left out, because by their dates they were off air. But it is unknown how the two origins' clocks compared. 'umbra archive get LINK stream' fetches them",
 	chain.Unaccounted: "left out, because umbra could not find their place. Give these numbers to --from and --to, or fetch them with 'umbra archive get LINK stream'",
-	chain.NoKeyframe:  "left out, because they depend on pictures that the file lacks. If the archive has those, use an earlier --from, or --telescope",
+	chain.NoKeyframe:  "left out, because they depend on pictures that the file lacks. If those were displaced, --telescope exports them all",
 	leadingFrames:     "their first few frames are left out, because those depend on pictures from before the keyframe, which the file lacks",
 	noVideo:           "left out, because they hold no video",
 }

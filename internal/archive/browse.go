@@ -32,6 +32,7 @@ type browser struct {
 	marked       recent[[]catalogue.Moment]
 	edition      recent[openedEdition]
 	linked       linked
+	transfers    transfers
 	previewing   chan struct{}
 	chunks       listing
 	availability availability

@@ -49,9 +49,11 @@ func childOf(path string, depth int) string { return strings.SplitAfter(path, "/
 
 func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") }
 
+func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
+
 // maySync reports whether a client may delete or replace its files to match the answer. rclone does that by pages of links too.
 func maySync(r *http.Request) bool {
-	return r.Method == methodPropfind || strings.HasPrefix(r.UserAgent(), "rclone/") && strings.HasSuffix(r.URL.Path, "/")
+	return r.Method == methodPropfind || isRclone(r) && strings.HasSuffix(r.URL.Path, "/")
 }
 
 // ownFolder is the address of the files that no other broadcast answers at.
@@ -246,18 +248,19 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 }
 
 // serveByName is serveInFolder for a name that may get other bytes. Those always get a later date too. So a client
-// that says that its file is later than this one keeps it, unless the list is current.
+// that says that its file is later than this one keeps it, unless the list is current, or this peer has given it that file.
 func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item, name string) error {
 	has, err := http.ParseTime(r.Header.Get("If-Modified-Since"))
-	if err == nil && catalogue.Nanos(has) > headOf(item).date {
+	last, same := s.transfers.of(r, item)
+	if err == nil && catalogue.Nanos(has) > headOf(item).date && !(same && last.mayHaveDated(has)) {
 		view, err := s.view(r.Context(), archive)
 		if err != nil {
 			return err
 		} else if !view.Coverage.Current || !view.StillCurrent(r.Context(), time.Now()) {
-			return fmt.Errorf("your file is later than the one in this list, and %w", client.ErrNotCurrent)
+			return fmt.Errorf("your file is later than the one in this list, and %w. If a download of it broke off, delete it", client.ErrNotCurrent)
 		}
 	}
-	return s.serveInFolder(w, r, archive, item, name)
+	return s.transfers.serve(r, item, func() error { return s.serveInFolder(w, r, archive, item, name) })
 }
 
 // serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.

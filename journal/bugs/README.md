@@ -85,6 +85,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--dry-run` left out a file that would undo a correction](dry-run-hides-undone-correction.md)
 - [Dual-stack viewers forgot an address family](dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](edition-links.md)
+- [A mirror of one edition passed for the next](edition-sums-of-another.md)
 - [Two empty keepers that retired together waited for each other](empty-keepers-retire-together.md)
 - [An end discarded what a late source had made on air](end-discards-backlog.md)
 - [A parent could make a playing relay useless to joiners](endless-trial.md)
@@ -197,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failed mend left a stub that counted as a copy](mend-stub.md)
 - [A mirror kept only one of two names that differed in their Unicode form](mirror-and-unicode-forms.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](mirror-misses-correction.md)
+- [A mirror joined the halves of two versions](mirror-splices-versions.md)
 - [The documented `rclone sync` emptied a mirror](mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](mistyped-revocation-elsewhere.md)
 - [The pages said that a moment was lost at a takeover that lost nothing](moment-lost-at-takeover.md)
@@ -219,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The program's page said "Live" over the exposure before](old-exposure-says-live.md)
 - [A restored copy's old flags overruled the console](old-flags-overrule-the-console.md)
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](old-key-brings-back-secrets.md)
+- [`get` with an old list gave a name back to an older version](old-list-swaps-versions.md)
 - [A leaked token survived on the backup origin](old-secrets-file-beats-new-key.md)
 - [Two keepers of one home counted as two hosts](one-home-in-two-families.md)
 - [One host could use up the origin's answers to newcomers](one-host-uses-up-answers.md)
@@ -269,6 +272,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an old disk reopened a broadcast whose end only queued viewers knew of](queued-viewer-cannot-show-the-end.md)
 - [Viewers played seconds again between origins whose clocks were far apart](repeat-between-far-clocks.md)
 - [A viewer kept an end that it had seen taken back](end-outlives-a-reopening.md)
+- [An export lacked the first seconds that were asked for](export-begins-after-keyframe.md)
 - [An export destroyed another program's `.part` file](export-destroys-part-file.md)
 - [The export left out what a gateway's players had seen in a split](export-drops-what-gateway-showed.md)
 - [An export from a late chunk's number stopped short](export-from-late-number.md)
@@ -422,6 +426,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch failed because its folder was away for a moment](watch-share-away.md)
 - [`add --watch` took a long capture for a temporary file](watch-skips-long-capture.md)
 - [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
+- [wget could not mend its own short file while the origin was off](wget-never-mends-short-file.md)
 - [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
 - [A reopening lost to an earlier end](reopening-loses-to-a-fast-clock.md)

@@ -81,6 +81,7 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 	targets := map[*catalogue.Entry][]target{}
 	system := systemOf(d.Root)
 	names := namesOn(system, items)
+	var newest catalogue.Item // of the name that the loop is at
 	for i, name := range names {
 		e := items[i].Entry
 		if targets[e] == nil {
@@ -90,7 +91,10 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		if name != filepath.FromSlash(plainName(system, t.Item)) {
 			t.ReplacedAt = 0 // no other bytes ever have a marked name
 		}
-		d.moveAside(system, t)
+		if i == 0 || items[i-1].Path() != t.Path() {
+			newest = items[i]
+		}
+		d.moveAside(system, t, newest)
 		targets[e] = append(targets[e], t)
 	}
 	taken := slices.Sorted(slices.Values(names))
@@ -221,15 +225,32 @@ func (d *Download) place(t target) (*os.Root, string) {
 
 // moveAside renames the file that an earlier run wrote for an item, if a newer
 // version or a folder has since taken the item's plain name.
-func (d *Download) moveAside(system string, t target) {
+func (d *Download) moveAside(system string, t target, newest catalogue.Item) {
 	plain := filepath.FromSlash(plainName(system, t.Item))
-	if plain == t.name || compare(d.Root, plain, t.Item) != nil {
+	if plain == t.name || compare(d.Root, plain, t.Item) != nil || d.mayBeNewestAgain(plain, t, newest) {
 		return
 	}
 	// An item that was older, and then the newest again, is already under both names.
 	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || compare(d.Root, t.name, t.Item) == nil {
 		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
 	}
+}
+
+// mayBeNewestAgain reports whether a version that the items call older may have got its name back since they were listed.
+// Without a current list, the file's date tells, since a name gets a later one each time that it gets other bytes.
+func (d *Download) mayBeNewestAgain(name string, t target, newest catalogue.Item) bool {
+	if d.CheckReplace == nil || t.Standing != catalogue.Older {
+		return false
+	}
+	if newest.Standing == catalogue.Older {
+		return true // none of the items needs the name, so there is no reason to take the risk
+	}
+	reason := d.CheckReplace(newest)
+	if reason == nil || reason == errHasNewer {
+		return reason != nil
+	}
+	info, err := d.Root.Stat(name)
+	return err != nil || catalogue.Nanos(info.ModTime()) > newest.FileDate()
 }
 
 // moveBack undoes moveAside for a version that is the newest again. A copy under the marked name would tell Folder that it has been replaced.

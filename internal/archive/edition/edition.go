@@ -228,7 +228,9 @@ func MayBe(it catalogue.Item) bool {
 func (e *Edition) Names() []string { return client.Names("linux", e.Items) }
 
 // Sums lists the files, under the given names, in the form that `sha256sum -c` checks.
+// It lists the edition's own file too, so that the sums of another edition cannot pass beside that.
 func (e *Edition) Sums(names []string) (sums []byte) {
+	sums = fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(e.File), FileName)
 	escape := strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 	for i, path := range names {
 		name := escape.Replace(path)

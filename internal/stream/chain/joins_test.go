@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -78,6 +79,18 @@ func TestTwoSendersOfOneTelescopeDoNotTakeTurns(t *testing.T) {
 		got, displaced := tapeShow(atOneTelescope(tapeRun(1, false, c.live), tapeRun(3, true, c.late), tapeRun(5, true, c.later)))
 		if got != c.want || displaced != c.displaced {
 			t.Errorf("%s: the show is %s, and %d chunks are displaced", name, got, displaced)
+		}
+	}
+}
+
+func TestAPartBeginsAtTheKeyframeThatItsFirstSecondNeeds(t *testing.T) {
+	for _, source := range []string{"A", "X"} {
+		for apart, want := range map[int]int{1: 3, 2: 4, 8: 10} {
+			all := withKeyframes(tapeRun(1, false, words(source, 1, 10)), 1, apart)
+			part := PartOf(all[7:], Options{Clocks: ClocksOf(all)})
+			if part.BeginAtKeyframe(all); !slices.Equal(part.Show, all[10-want:]) || len(part.Continues) != want || slices.Contains(part.Continues[1:], false) {
+				t.Errorf("with keyframes %d s apart, the part has %d chunks, which continue as %v", apart, len(part.Show), part.Continues)
+			}
 		}
 	}
 }

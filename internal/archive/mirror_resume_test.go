@@ -1,0 +1,83 @@
+package archive_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+)
+
+// askAsWget returns the status of a download of the frame with one more header.
+func (s *swarm) askAsWget(page http.Handler, header, value string) int {
+	reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, "/archive/files/"+frame, nil)
+	request.Header = http.Header{"User-Agent": {"Wget/1.21"}, header: {value}}
+	page.ServeHTTP(reply, request)
+	return reply.Code
+}
+
+func TestAMirrorIsNotGivenTheRestOfAnotherVersion(t *testing.T) {
+	s := newSwarm(t, 3)
+	page := s.origin.origin.Handler()
+	s.addFrame(1000)
+	s.askAsWget(page, "Range", "")
+	s.addFrame(1000)
+	s.await("the rest is refused", func() bool { return s.askAsWget(page, "Range", "bytes=500-") == http.StatusConflict })
+	s.askAsWget(page, "Range", "")
+	if status := s.askAsWget(page, "Range", "bytes=500-"); status != http.StatusPartialContent {
+		t.Errorf("the rest of the version that it has begun gives %d", status)
+	}
+}
+
+// hangsUp is a client that goes at the first byte of its answer.
+type hangsUp struct {
+	http.ResponseWriter
+	cancel context.CancelFunc
+}
+
+func (h hangsUp) Write([]byte) (int, error) {
+	h.cancel()
+	return 0, context.Canceled
+}
+
+func TestWgetMendsItsOwnShortFileFromAListThatIsNotCurrent(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.stop()
+	page := s.keepers[0].peer.Handler()
+	s.await("the file is served", func() bool { return s.askAsWget(page, "Range", "") == http.StatusOK })
+	if status := s.askAsWget(page, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat)); status != http.StatusServiceUnavailable {
+		t.Errorf("after a whole download, a later file gives %d", status)
+	}
+	s.askAsWget(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		page.ServeHTTP(hangsUp{w, cancel}, r.WithContext(ctx))
+	}), "Range", "")
+	for later, want := range map[time.Duration]int{0: http.StatusOK, time.Hour: http.StatusServiceUnavailable} {
+		if status := s.askAsWget(page, "If-Modified-Since", time.Now().Add(later).UTC().Format(http.TimeFormat)); status != want {
+			t.Errorf("a file from %v after the download gives %d", later, status)
+		}
+	}
+}
+
+func TestAnOldListTakesNoNameFromAVersionThatIsTheNewestAgain(t *testing.T) {
+	s := newSwarm(t, 3)
+	right, wrong, reader, dir := noise(10), noise(10), s.reader(), t.TempDir()
+	s.add(map[string][]byte{"flat": right})
+	s.add(map[string][]byte{"flat": wrong})
+	old := s.listedFiles()
+	s.withdrawBytes(wrong)
+	s.getInto(dir, s.link)
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	for _, check := range []func(catalogue.Item) error{reader.ReplaceCheck(t.Context()), func(catalogue.Item) error { return client.ErrNotCurrent }} {
+		(&client.Download{Fetcher: reader.Fetcher, Root: root, CheckReplace: check, Done: func(catalogue.Item, string, error) {}}).Run(t.Context(), old)
+		sameFile(t, filepath.Join(dir, old[0].Path()), right)
+	}
+}
