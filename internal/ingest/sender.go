@@ -5,6 +5,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/stream/media"
@@ -73,7 +74,7 @@ func (p Pass) Chosen() bool { return p.in.switcher.onAir.Load() == p.in }
 type Tape struct {
 	session *session // nil while it is not its input's encoder
 	// displaced says that another encoder has taken over. The tape waits for that one to stop, or the two would take turns.
-	displaced bool
+	displaced atomic.Bool
 	start     Start   // of the newest second
 	open      bool    // that second is being taken in
 	parts     int     // of it, so far
@@ -82,23 +83,28 @@ type Tape struct {
 	sound     []media.Frame
 }
 
+// Waits reports whether another encoder has taken over its input. It may be called at any time.
+func (t *Tape) Waits() bool { return t.displaced.Load() }
+
 // Begin starts a second. Of the Start, it ignores what follows from the frames.
 func (t *Tape) Begin(pass Pass, st Start) {
 	in := pass.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if t.session != nil && in.current != t.session {
-		t.session, t.displaced = nil, true
+		t.session = nil
+		t.displaced.Store(true)
 	}
 	follows := t.session != nil && !t.open && st.Sent.Number == t.whole.Number+1
 	st.Break = st.Break || !follows
 	t.start, t.parts, t.pictures, t.sound = st, 0, 0, nil
-	t.open = pass.Valid() && (st.Keyframe || !st.Break) && !(t.displaced && in.sending.Load())
+	t.open = pass.Valid() && (st.Keyframe || !st.Break) && !(t.displaced.Load() && in.sending.Load())
 	if t.open && t.session == nil {
 		if in.current != nil && !in.sending.Load() {
 			in.dismiss() // it is likely this sender before its restart, so the operator need not hear of a takeover
 		}
-		t.session, t.displaced = in.newSession(context.Background(), pass.source, func() {}), false
+		t.session = in.newSession(context.Background(), pass.source, func() {})
+		t.displaced.Store(false)
 		t.session.key, t.session.lastAt = pass.key, time.Now()
 		in.attach(t.session)
 	}

@@ -6,10 +6,10 @@
 
 **Cause.** One telescope's tapes never displaced each other, so that a restart with a small error in its dates would lose nothing. They were merged by their dates.
 
-**Fix.** Tapes that have both been on air displace each other as two telescopes do. Any other tape is kept whole, but never interrupts its sibling. `export --telescope` keeps all in that way.
+**Fix.** Tapes that have both been on air displace each other as two telescopes do. Any other tape is kept whole, but never interrupts its sibling. `export --telescope` keeps all in that way. The origin also tells the waiting sender that it is not on air, where it used to speak only of the telescope.
 
 **Other options and wrong turns.** Always keeping both would put an hour from a forgotten laptop into the replay. Always displacing would drop a tape that was recorded with the line down, whose dates may be guesses.
 
-**Test.** TestTwoSendersOfOneTelescopeDoNotTakeTurns
+**Test.** TestTwoSendersOfOneTelescopeDoNotTakeTurns, TestASenderThatWaitsForASpareDoesNotSayLive
 
 **Cost.** The waiting sender's seconds need `--telescope`.

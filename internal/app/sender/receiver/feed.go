@@ -38,6 +38,7 @@ type feed struct {
 	room   *semaphore.Weighted
 	// passed is the number up to which the Ingest will get no more of any second.
 	passed atomic.Uint32
+	tape   ingest.Tape // only play changes it
 }
 
 type queuedStep struct {
@@ -106,12 +107,12 @@ func (f *feed) add(ctx context.Context, s queuedStep) bool {
 }
 
 func (r *Receiver) play(f *feed) {
-	var tape ingest.Tape
+	tape := &f.tape
 	defer tape.Leave()
 	for gone := false; !gone; {
 		select {
 		case s := <-f.queue:
-			if err := f.take(&tape, s); err != nil {
+			if err := f.take(tape, s); err != nil {
 				r.cfg.Log.Warn("a sender's second cannot be read", "telescope", f.key.telescope, "err", err)
 			}
 		case <-time.After(giveUpAfter):
