@@ -400,6 +400,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An edition with a telescope named `edition.jsonl` could not be fetched](telescope-named-as-edition.md)
 - [The test of two origins on one key passed only by chance](two-origins-test-by-chance.md)
 - [Tests raced an origin's start, and a dial's timeout](tests-raced-a-start-and-a-dial.md)
+- [Two keepers together can leave a file out of a list](two-keepers-shorten-a-list.md)
 - [The replay changed between two senders of one telescope every second](two-senders-take-turns.md)
 - [One freeze left a confirmed correction with "order unknown"](unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)

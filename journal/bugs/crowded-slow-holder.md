@@ -13,3 +13,5 @@
 **Test.** TestAHolderThatCrawlsIsWaitedForLongerThanOneThatWasFast
 
 **Cost.** If such a holder really has gone, `get` says so after 10 minutes.
+
+**A later attempt at the rest.** Waiting 10 minutes for every silent holder made TestALastHolderWhoseLineIsFullGivesTheFileLater get its file. It broke four other tests: `get` no longer reported a dead holder's files after 20 s, as the manual promises, and did not turn to another entry that had them. It was not kept. `get` exits with 1 here, and resumes when it is run again.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
+	"umbra/lab/knownbug"
 )
 
 func TestAReaderFindsALinksKeeperWhoseKeyHasChanged(t *testing.T) {
@@ -48,5 +50,21 @@ func TestAKeeperThatIsFarBehindDoesNotSpoilASlowOnesList(t *testing.T) {
 		if items, err := List(t.Context(), reader, catalogue.Filter{Name: fmt.Sprint(1000 + archiveFiles - 1)}); err != nil || len(items) != 1 {
 			t.Errorf("the list has %d files (%v)", len(items), err)
 		}
+	})
+}
+
+func TestTwoKeepersTogetherCannotLeaveAFileOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLibrarians(t)
+		l.addKeeper(archiveFiles, l.hides(200, true))
+		l.addKeeper(archiveFiles, l.hides(200, true))
+		var seen error
+		switch items, err := List(t.Context(), l.reader(), catalogue.Filter{}); {
+		case err == nil && len(items) == archiveFiles-1:
+			seen = errors.New("a list that lacks a file passes for whole")
+		case !errors.Is(err, ErrMayBeShort):
+			t.Fatalf("the list has %d files (%v)", len(items), err)
+		}
+		knownbug.Open(t, "With the origin off, two dishonest keepers on different hosts can together leave a file or a withdrawal out of a list.", seen)
 	})
 }
