@@ -221,3 +221,10 @@ func TestTheRateOutlastsATakeoverAndARestart(t *testing.T) {
 		first.stop()
 	}
 }
+
+func TestARaiseThatEndsTheSmallPictureAsksFirst(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--upload", "5Mbps", "--stream", "1Mbps", "--small", "500kbps")
+	origin.refuses("rate", `{"rate":"4Mbps"}`, http.StatusConflict, "no room for the small picture")
+	origin.control("rate", `{"rate":"4Mbps","confirm":true}`, http.StatusNoContent)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"umbra/internal/archive/registrar"
 	"umbra/internal/base/machine"
 )
 
@@ -24,8 +24,14 @@ type bootNote struct {
 
 func bootNoteOf(cfg Config) bootNote { return noteFor("umbra boot note", cfg) }
 
+// A Note lasts until the computer restarts.
+type Note interface {
+	Load() []byte
+	Write(data []byte) error
+}
+
 // SecretsNote returns a second note, in which an origin keeps its latest secrets.
-func SecretsNote(cfg Config) registrar.BootNote { return noteFor("umbra secrets note", cfg) }
+func SecretsNote(cfg Config) Note { return noteFor("umbra secrets note", cfg) }
 
 func noteFor(purpose string, cfg Config) bootNote {
 	boot, err := machine.Boot()
@@ -80,20 +86,39 @@ func (m bootNote) Load() []byte {
 	return data
 }
 
-// Store implements registrar.BootNote. It changes the file in place, since somebody may have given it a second name.
+// errStaleNote says that a note could neither be written nor emptied.
+var errStaleNote = errors.New("the earlier note is still there")
+
+// Store implements registrar.BootNote. It is no error to be left without a note, since the next start then asks its peers.
 func (m bootNote) Store(data []byte) error {
+	if err := m.Write(data); errors.Is(err, errStaleNote) {
+		return err
+	}
+	return nil
+}
+
+// Write changes the file in place, since somebody may have given it a second name.
+func (m bootNote) Write(data []byte) (err error) {
+	if m.path == "" {
+		return errors.New("other users can change it, or the system does not say when it started")
+	}
 	file := m.open()
 	if file == nil {
-		file, _ = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) // without a note, the next start asks its peers
-	}
-	if file == nil {
-		return nil
+		if file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return err
+		}
 	}
 	defer file.Close()
 	size, err := file.WriteAt(slices.Concat(m.secret, data), 0)
-	if err == nil && file.Truncate(int64(size)) == nil {
+	if err == nil {
+		err = file.Truncate(int64(size))
+	}
+	if err == nil {
 		return nil
 	}
 	defer os.Remove(m.path)
-	return file.Truncate(0)
+	if err := file.Truncate(0); err != nil {
+		return fmt.Errorf("%w: %w", errStaleNote, err)
+	}
+	return err
 }

@@ -147,6 +147,15 @@ func Begin(dataDir string) error {
 	return registrar.Begin(folder)
 }
 
+// BeginFor is Begin that also says whose the archive is. If the start then fails, another key that is copied into the folder is refused.
+// It would otherwise take the empty archive for its own, and believe that it has missed nothing.
+func BeginFor(dataDir string, broadcast ed25519.PublicKey) error {
+	if err := Begin(dataDir); err != nil {
+		return err
+	}
+	return disk.WriteFile(folderIn(dataDir), ownerFile, ownerRecord(broadcast))
+}
+
 // LostDiskFile is there, in a data folder, while the origin has yet to learn what earlier runs archived.
 const LostDiskFile = Folder + "/" + registrar.LostDiskFile
 

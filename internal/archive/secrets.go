@@ -14,10 +14,12 @@ func SecretsMayBeOld(dataDir string) bool {
 	return !Begun(dataDir) || Restored(dataDir) || err == nil && size == 0
 }
 
-// Informed reports whether the catalogue has got back what a lost or restored disk lacked.
-func (o *Origin) Informed() bool {
-	r := o.registrar.Load()
-	return r != nil && r.Informed()
+// InformedBy reports who has given the catalogue back what a lost or restored disk lacked.
+func (o *Origin) InformedBy() (other, keepers bool) {
+	if r := o.registrar.Load(); r != nil {
+		return r.InformedBy()
+	}
+	return false, false
 }
 
 // HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.

@@ -86,6 +86,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Dual-stack viewers forgot an address family](dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](edition-links.md)
 - [A mirror of one edition passed for the next](edition-sums-of-another.md)
+- [Secrets that were emptied went on working](emptied-secrets-stay-valid.md)
 - [Two empty keepers that retired together waited for each other](empty-keepers-retire-together.md)
 - [An end discarded what a late source had made on air](end-discards-backlog.md)
 - [A parent could make a playing relay useless to joiners](endless-trial.md)
@@ -222,6 +223,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored copy's old flags overruled the console](old-flags-overrule-the-console.md)
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](old-key-brings-back-secrets.md)
 - [`get` with an old list gave a name back to an older version](old-list-swaps-versions.md)
+- [A server with a replaced pass stayed the operator's at the other origin](old-pass-stays-own.md)
 - [A leaked token survived on the backup origin](old-secrets-file-beats-new-key.md)
 - [Two keepers of one home counted as two hosts](one-home-in-two-families.md)
 - [One host could use up the origin's answers to newcomers](one-host-uses-up-answers.md)
@@ -265,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Seconds that a power cut took were not counted](power-cut-loss-not-counted.md)
 - [The console misjudged the programme's room](programme-room.md)
 - [One lost packet from the encoder stopped every page in Chromium](pages-stop-at-refused-video.md)
+- [The token that a restored origin or a new backup printed stopped working](printed-token-dies.md)
 - [A restored origin published a file that had been withdrawn](publish-while-recovering.md)
 - [`publish` signed an edition with a file that could not be fetched](publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](queue-keeps-old-rate.md)
@@ -276,8 +279,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An export destroyed another program's `.part` file](export-destroys-part-file.md)
 - [The export left out what a gateway's players had seen in a split](export-drops-what-gateway-showed.md)
 - [An export from a late chunk's number stopped short](export-from-late-number.md)
+- [A failed first start lifted the hold on old secrets](failed-start-lifts-hold.md)
+- [With a full temporary folder, a rollback brought a leaked token back](full-temporary-folder-revives-token.md)
 - [An encoder that is a little too slow passed for live](queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](raise-does-not-ask.md)
+- [A raise of the rate switched the small picture off without asking](raise-ends-small-picture.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](raise-keeps-old-upload.md)
 - [With rare keyframes, the pages threw away the video that they were playing](rare-keyframes-freeze-pages.md)
 - [An older version fetched through a receipt replaced its correction](receipt-hash-replaces-correction.md)
@@ -417,6 +423,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` waited anew for each shelf of a holder that had left](verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](vlc-stops-at-dropped-pictures.md)
+- [The origin wrote volunteers' addresses to disk](volunteers-addresses-on-disk.md)
+- [`vouch` brought a leaked token back](vouch-revives-secrets.md)
 - [A watch at the origin ended when the origin restarted](watch-at-origin-ends-at-restart.md)
 - [A watch missed a frame that came and went while it was adding others](watch-blind-during-a-pass.md)
 - [`add --watch` ended when the origin restarted and keepers were late](watch-dies-at-origin-restart.md)

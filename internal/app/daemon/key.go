@@ -42,7 +42,7 @@ func (d *Daemon) SaveKey() error {
 		return nil
 	}
 	if d.role.KeyFile == datadir.OriginKey {
-		if err := archive.Begin(d.Dir.Path); err != nil {
+		if err := archive.BeginFor(d.Dir.Path, d.Key.Public()); err != nil {
 			return err
 		}
 	}

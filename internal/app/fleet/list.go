@@ -67,7 +67,7 @@ type entry struct {
 	earlierRun string
 	missed     bool // the last look found it gone
 	// These are numbers of looks.
-	heardAt, heardAtAddr, restartedAt, testAt int
+	heardAt, heardAtAddr, ownAt, restartedAt, testAt int
 }
 
 // List is the servers that an origin knows. It is safe for concurrent use.
@@ -93,6 +93,11 @@ func (l *List) take(c checkIn, from sender) {
 	}
 	sameRun := run == e.Run && e.number != 0
 	overtaken := sameRun && c.Number < e.number || run == e.earlierRun && l.looks-e.heardAt < doubtedAfter
+	if from.own && !overtaken {
+		if e.ownAt = l.looks; old != nil {
+			old.ownAt = l.looks // also if this check-in has come from its other address already
+		}
+	}
 	if overtaken || sameRun && c.Number == e.number && (e.Own || !from.own) {
 		return
 	}
@@ -101,7 +106,8 @@ func (l *List) take(c checkIn, from sender) {
 		e.Run, e.earlierRun = run, e.Run
 	}
 	// A server with two addresses checks in from both. It keeps the first, and the link need name only one.
-	e.Own, e.WrongPass = from.own || e.Own && sameRun, from.wrongPass
+	// It becomes a volunteer's once no check-in shows otherwise, as after the pass was replaced.
+	e.Own, e.WrongPass = from.own || e.Own && sameRun && l.looks-e.ownAt < goneAfter, from.wrongPass
 	if !sameRun || l.looks-e.heardAtAddr >= doubtedAfter {
 		e.Addr, e.TCP, e.testAt = from.addr, Untested, l.looks
 	}

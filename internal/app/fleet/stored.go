@@ -45,7 +45,7 @@ func (l *List) Keep(ctx context.Context, folder Folder) {
 	}
 	for savedAt, running := time.Now(), true; running; {
 		running = wait.For(ctx, time.Second)
-		now := l.Servers()
+		now := slices.DeleteFunc(l.Servers(), func(s Server) bool { return !s.Own }) // volunteers' addresses stay off the disk
 		figuresDue := !running || time.Since(savedAt) > saveEvery
 		if slices.Equal(now, saved) || !figuresDue && slices.EqualFunc(now, saved, samePlace) {
 			continue

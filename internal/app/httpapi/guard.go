@@ -24,10 +24,11 @@ func (r *Refusal) write(w http.ResponseWriter) {
 	http.Error(w, r.reason, r.code)
 }
 
+// NoToken is an origin's answer to a request that lacks its token.
+var NoToken = &Refusal{http.StatusUnauthorized, "this needs the origin's token, as 'Authorization: Bearer TOKEN'"}
+
 // TokenGuard admits whoever shows the origin's token.
-func TokenGuard(token string) Guard {
-	return requireToken(token, &Refusal{http.StatusUnauthorized, "this needs the origin's token, as 'Authorization: Bearer TOKEN'"})
-}
+func TokenGuard(token string) Guard { return requireToken(token, NoToken) }
 
 // OwnerGuard admits whoever shows a viewer's or keeper's token. Where a request comes from proves
 // nothing: a web server or a tunnel on the same computer passes strangers' requests on from loopback.
@@ -38,13 +39,20 @@ func OwnerGuard(token string) Guard {
 
 func requireToken(token string, refusal *Refusal) Guard {
 	return func(r *http.Request) *Refusal {
-		words := strings.Fields(r.Header.Get("Authorization"))
-		if len(words) != 2 || !strings.EqualFold(words[0], "Bearer") ||
-			subtle.ConstantTimeCompare([]byte(words[1]), []byte(token)) != 1 {
+		if shown := TokenOf(r); shown == "" || subtle.ConstantTimeCompare([]byte(shown), []byte(token)) != 1 {
 			return refusal
 		}
 		return nil
 	}
+}
+
+// TokenOf returns the token that a request shows, or nothing.
+func TokenOf(r *http.Request) string {
+	words := strings.Fields(r.Header.Get("Authorization"))
+	if len(words) != 2 || !strings.EqualFold(words[0], "Bearer") {
+		return ""
+	}
+	return words[1]
 }
 
 // OwnerURL is a page's address with the token in the fragment, which a browser never sends or logs.

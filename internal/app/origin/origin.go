@@ -138,11 +138,11 @@ func (o *origin) openDisk() (err error) {
 	if err := o.loadSecrets(); err != nil {
 		return err
 	}
-	o.holdOldSecrets()
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
 	o.recordLost = !o.FreshKey && reflect.ValueOf(o.record.current()).IsZero()
+	o.holdOldSecrets()
 	return nil
 }
 

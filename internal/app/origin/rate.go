@@ -4,6 +4,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/small"
 	"umbra/internal/tree/failover"
 )
 
@@ -44,7 +46,12 @@ func (o *origin) setRate(call httpapi.Call, body struct {
 		case rate > present:
 			var places wire.ByClass[wire.ClassTotals]
 			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { places = node.Places() })
-			return checkRaise(o.Peer.Status(), places, present, rate, body.Confirm)
+			err := checkRaise(o.Peer.Status(), places, present, rate, body.Confirm)
+			if asks := errors.As(err, new(httpapi.Unconfirmed)); (err == nil || asks) && !body.Confirm && o.endsSmallPicture(present, rate) {
+				harm := fmt.Errorf("at %v Mbps the origin's upload has no room for the small picture, so viewers who can take only that would have none", rate.InMbps())
+				return httpapi.NeedsConfirming("%v", errors.Join(harm, err))
+			}
+			return err
 		}
 		return nil
 	})
@@ -52,6 +59,13 @@ func (o *origin) setRate(call httpapi.Call, body struct {
 		o.Log.Info("the operator set the stream's rate", "mbps", rate.InMbps())
 	}
 	return err
+}
+
+// endsSmallPicture reports whether the origin can send the small picture beside one rate, and not beside the other.
+func (o *origin) endsSmallPicture(from, to unit.Rate) bool {
+	before, _ := small.RateFor(o.cfg.Small, from, o.cfg.Upload)
+	after, _ := small.RateFor(o.cfg.Small, to, o.cfg.Upload)
+	return before > 0 && after == 0
 }
 
 // checkSourcesFit refuses a rate at which seconds would be dropped. Every telescope counts, since any may go on air by itself.

@@ -59,6 +59,10 @@ type recordState struct {
 	Unsettled bool `json:"unsettled,omitzero"`
 	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
+	// SecretsHeld says that nobody has confirmed the token and the stream key since the origin started from a copy.
+	SecretsHeld bool `json:"secrets_held,omitzero"`
+	// OwnTokens are those that the latest starts printed while the secrets were held.
+	OwnTokens []ownToken `json:"own_tokens,omitzero"`
 	// Segments is about how far the numbering for gateways has got.
 	Segments media.Counts `json:"segments,omitzero"`
 	// Timeline is about how far the timestamps have got.

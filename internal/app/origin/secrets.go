@@ -66,7 +66,8 @@ func (o *origin) loadSecrets() error {
 		return err
 	}
 	found := *s
-	if found == (secrets{}) {
+	// A file whose values were emptied is refused below, since the operator meant to replace them.
+	if _, err := os.Lstat(path); err != nil && found == (secrets{}) {
 		*s = known
 	}
 	for _, secret := range []struct {
@@ -76,7 +77,7 @@ func (o *origin) loadSecrets() error {
 	}{{&s.Token, known.Token, &key.Chosen.Token}, {&s.StreamKey, known.StreamKey, &key.Chosen.StreamKey}} {
 		switch now := *secret.now; {
 		case len(now) < leastSecret || len(now) > longestSecret || url.QueryEscape(now) != now:
-			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits", path, leastSecret, longestSecret)
+			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits. Write new ones there, or delete the file to go back to those of the last start", path, leastSecret, longestSecret)
 		case now == secret.known:
 		case slices.Contains(key.Replaced, digest(now)): // the file is older than the key, or than the note
 			*secret.now = secret.known

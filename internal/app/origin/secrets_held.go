@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"crypto/rand"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -29,8 +28,12 @@ const (
 // replaced since. So they work only from this computer, until the other origin, the keepers or the operator have confirmed them.
 type secretHold struct {
 	on atomic.Bool
-	// ownToken is made for this run, so that the operator can reach the console meanwhile. It works for as long as standsFor is the token.
-	ownToken, standsFor string
+	// vouched says that the archive had stopped waiting for its keepers before this start, so it cannot tell when they have answered.
+	vouched bool
+	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
+	keptByOperator atomic.Bool
+	// printed is the token that was made for this run, if any.
+	printed string
 	// asked is closed once the peers have answered, or askPeersFor is over. A snapshot of a whole disk looks like a plain restart, so each start asks.
 	asked <-chan struct{}
 }
@@ -47,10 +50,18 @@ func (o *origin) holdOldSecrets() {
 	asking, answered := context.WithCancel(context.Background())
 	o.hold.asked = asking.Done()
 	o.Go(func(ctx context.Context) error { return o.confirmSecrets(ctx, answered) })
-	if !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path) {
-		o.hold.ownToken, o.hold.standsFor = rand.Text(), o.secrets.current().Token
-		o.hold.on.Store(true)
-		o.Health.Raise(secretsHeld)
+	last, copied := o.record.current(), !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path)
+	held := copied || last.SecretsHeld
+	o.hold.vouched = held && !copied
+	o.hold.on.Store(held)
+	o.Health.RaiseIf(held, secretsHeld)
+	// A token of the copy's may have leaked like its other secrets.
+	if archive.Restored(o.Dir.Path) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
+		o.forgetOwnTokens()
+	}
+	if held {
+		o.record.update(func(s *recordState) { s.SecretsHeld = true })
+		o.makeOwnToken()
 	}
 }
 
@@ -59,9 +70,11 @@ func (o *origin) releaseSecrets() error {
 	if !o.hold.on.Load() {
 		return nil
 	}
-	if err := o.keep.KeepSecrets(); err != nil {
+	if err := o.keep.KeepSecrets(); err != nil && !o.hold.vouched { // an archive that is vouched for has nothing to record
 		return err
 	}
+	o.record.update(func(s *recordState) { s.SecretsHeld = false })
+	o.record.awaitWrite()
 	o.hold.on.Store(false)
 	o.Health.Clear(secretsHeld.Code)
 	return nil
@@ -85,13 +98,19 @@ func (o *origin) confirmSecrets(ctx context.Context, answered func()) error {
 
 func (o *origin) hasHeardPeers() bool {
 	if o.hold.on.Load() {
-		return o.keep.Informed()
+		return o.peersHaveConfirmed()
 	}
 	return o.FreshKey || o.keep.HeardKnownPeers() || o.director.AgreesWithOther()
 }
 
+// peersHaveConfirmed does not count the operator's vouching for the archive, which says nothing about secrets.
+func (o *origin) peersHaveConfirmed() bool {
+	byOther, byKeepers := o.keep.InformedBy()
+	return byOther || byKeepers && !o.hold.vouched
+}
+
 func (o *origin) applyAnswers() {
-	informed := o.keep.Informed()
+	informed := o.peersHaveConfirmed()
 	o.director.CatchUp()
 	if informed {
 		o.releaseSecrets() // if this fails, the next call tries again
@@ -113,15 +132,6 @@ func (h *secretHold) barsRemote() bool {
 // bars is ingest.Config.Bars.
 func (h *secretHold) bars(from string) bool { return !isLocal(from) && h.barsRemote() }
 
-// shownToken is the token to give the operator.
-func (o *origin) shownToken() string {
-	token := o.secrets.current().Token
-	if token == o.hold.standsFor {
-		return o.hold.ownToken
-	}
-	return token
-}
-
 // proxyHeaders show that a web server on this computer has passed a request on for somebody else.
 var proxyHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}
 
@@ -129,15 +139,21 @@ var proxyHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}
 func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 	proxied := slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
 	local := isLocal(r.RemoteAddr) && !proxied
-	hasToken := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil }
-	if hasToken() && (local || !o.hold.barsRemote() && hasToken()) {
+	isShared := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil }
+	token := httpapi.TokenOf(r)
+	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
+	barred := !local && (isShared() || o.isOwnToken(token) && token != o.hold.printed) && o.hold.barsRemote()
+	if isShared() && !barred || o.isOwnToken(token) {
 		return nil
 	}
-	return httpapi.TokenGuard(o.shownToken())(r)
+	return httpapi.NoToken
 }
 
 // routeVouching adds the controls by which the operator answers for what no peer can.
 func (o *origin) routeVouching() {
-	httpapi.Control(o.Web, "keep-secrets", func(struct{}) error { return o.releaseSecrets() })
+	httpapi.Control(o.Web, "keep-secrets", func(struct{}) error {
+		o.hold.keptByOperator.Store(o.hold.on.Load())
+		return o.releaseSecrets()
+	})
 	httpapi.Control(o.Web, "vouch", func(struct{}) error { return o.keep.Vouch() })
 }

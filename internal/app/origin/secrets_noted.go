@@ -1,41 +1,48 @@
 package origin
 
 // A rollback of the data folder takes origin.key and secrets.json back together, so neither can show it.
-// An origin whose secrets were ever replaced therefore keeps the latest in a note too, which lasts until the computer restarts.
+// An origin therefore keeps its latest secrets in a note too, which lasts until the computer restarts.
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
+	"time"
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
-	"umbra/internal/archive/registrar"
+	"umbra/internal/base/health"
 )
 
 // notePurpose also gives the version of the note, which is the key's record in JSON, sealed and without its seed.
 const notePurpose = "umbra noted secrets 1"
 
-func (o *origin) secretsNote() registrar.BootNote {
+func (o *origin) secretsNote() archive.Note {
 	cfg := o.ArchiveConfig()
 	cfg.Standby = o.cfg.Backup != nil
 	return archive.SecretsNote(cfg)
 }
 
-// noteSecrets must come before the data folder is written, since that may hang.
-func (o *origin) noteSecrets() {
+// noteSecrets must come before the data folder is written, since that may hang. If it fails, it returns when to try again.
+// The note is written before any secret is replaced too, so that it has its room if the folder fills up.
+func (o *origin) noteSecrets() (again <-chan time.Time) {
 	key := *o.secrets.key.Load()
-	if len(key.Replaced) == 0 {
-		return
-	}
 	sealer, err := newSealer(key.Seed, notePurpose)
 	if err == nil {
 		key.Seed = nil
 		record, _ := json.Marshal(key) // origin.key has the same fields
-		err = o.secretsNote().Store(sealer.Seal(nil, nil, record, nil))
+		err = o.secretsNote().Write(sealer.Seal(nil, nil, record, nil))
 	}
-	if err != nil {
-		o.Log.Warn("a rollback of the data folder could bring back the old token and stream key", "err", err)
+	lacking := err != nil && len(key.Replaced) > 0
+	o.Health.RaiseIf(lacking, health.Warning{
+		Code: "secrets-not-noted", Severity: health.Notice,
+		Text:   fmt.Sprintf("The origin cannot note its secrets in the temporary folder (%v), so a rollback of the data folder could bring back the old ones.", err),
+		Advice: "Make room there, or set TMPDIR to a folder that only this user can write.",
+	})
+	if lacking {
+		return time.After(retryWrite)
 	}
+	return nil
 }
 
 // notedKey returns what the note has, or nothing if there is none or it is damaged.

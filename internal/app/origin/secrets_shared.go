@@ -136,6 +136,9 @@ func (o *origin) applySecrets() {
 	}
 	if after.Token != before.Token {
 		o.source.hangUp()
+		if !o.hold.on.Load() && !o.hold.keptByOperator.Swap(false) {
+			o.forgetOwnTokens()
+		}
 	}
 	if after.StreamKey != before.StreamKey {
 		o.ingest.SetKey(after.StreamKey)
@@ -159,7 +162,7 @@ func (o *origin) saveFirst(write func() error, warning string) {
 
 // saveSecrets writes those of this start, and then those that were replaced elsewhere. It tries the latter again until the disk takes them.
 func (o *origin) saveSecrets(ctx context.Context) error {
-	o.noteSecrets()
+	noteAgain := o.noteSecrets()
 	for _, write := range o.secrets.first {
 		write()
 	}
@@ -170,9 +173,11 @@ func (o *origin) saveSecrets(ctx context.Context) error {
 	for {
 		select {
 		case <-o.secrets.unsaved:
-			o.noteSecrets()
+			noteAgain = o.noteSecrets()
 			for save() != nil && wait.For(ctx, retryWrite) {
 			}
+		case <-noteAgain:
+			noteAgain = o.noteSecrets()
 		case <-ctx.Done():
 			return nil
 		}

@@ -33,12 +33,12 @@ var errDecisionsUnknown = errors.New("the origin has been restored or away, and 
 
 // Vouch takes the operator's word that nothing was decided or archived which this origin lacks.
 func (r *Registrar) Vouch() {
+	r.parted.vouchedAt.Store(int64(r.Now()))
 	r.endDiskCheck()
 	r.endRecovery()
 	r.resetMemory(r.wholeCatalogue(), catalogue.Nanos(r.Env.Wall()))
 	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
-	r.parted.vouchedAt.Store(int64(r.Now()))
 	asked := r.parted.askedIfGone.Swap(false)
 	if asked {
 		r.notePartnerInformed(givenUp)
@@ -106,6 +106,11 @@ func (r *Registrar) DiskUnconfirmed() bool {
 
 // Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.
 func (r *Registrar) Informed() bool { return !r.mayHaveOldDisk() || r.parted.informed.Load() }
+
+// InformedBy is Informed without the operator's word, after which the registrar no longer knows whether keepers have answered.
+func (r *Registrar) InformedBy() (other, keepers bool) {
+	return r.parted.informed.Load(), !r.mayHaveOldDisk() && r.parted.vouchedAt.Load() == 0
+}
 
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
 func (r *Registrar) authorisedSince(file string) bool {

@@ -17,5 +17,6 @@ onSubmit("keep-secrets", async () => {
 });
 onConfirm("vouch", async () => {
   await control("vouch");
+  await control("keep-secrets"); // the dialog asks about those too
   return "";
 });

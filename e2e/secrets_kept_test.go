@@ -1,0 +1,109 @@
+//go:build unix
+
+package e2e
+
+import (
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// expectRefusedStart starts an origin, which must exit with an error that has these words.
+func expectRefusedStart(t *testing.T, words string, args ...string) {
+	t.Helper()
+	var said transcript
+	cmd := nodeCommand(t, "origin", args...)
+	cmd.Stdout, cmd.Stderr = &said, &said
+	must(t, cmd.Start())
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	eventually(t, "the origin to say "+words, func() bool { return strings.Contains(said.String(), words) })
+}
+
+func TestVouchingForTheArchiveConfirmsNoSecret(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	folder := folderWithKeyOf(t, first)
+	first.stop()
+	restored := startOrigin(t, "--data", folder, "--http", ":0")
+	eventually(t, "the vouching", func() bool { return umbra(t, "archive", "vouch", "--data", folder).Run() == nil })
+	for _, when := range []string{"at once", "after a restart"} {
+		keepers := startKeepers(t, restored, 3)
+		restored.waitForThreeKeepers()
+		if takesToken(t, fromAfar(t, restored.HTTP), first.Token) {
+			t.Fatalf("the old token works %s", when)
+		}
+		for _, keeper := range keepers {
+			keeper.stop()
+		}
+		restored = restored.restart()
+	}
+	restored.control("keep-secrets", "", http.StatusNoContent)
+	if !takesToken(t, fromAfar(t, restored.HTTP), first.Token) {
+		t.Error("the operator's word does not count")
+	}
+}
+
+func TestEmptiedSecretsAreNotTakenForTheOldOnes(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	origin.stop()
+	must(t, os.WriteFile(filepath.Join(origin.data, "secrets.json"), []byte(`{"version":1,"record":{"token":"","stream_key":""}}`), 0o600))
+	expectRefusedStart(t, "Write new ones", "--data", origin.data)
+}
+
+func TestASavedKeyDoesNotTakeOverTheFolderOfAFailedStart(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	first.stop()
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	folder := t.TempDir()
+	expectRefusedStart(t, "in use", "--data", folder, "--rtmp", taken.Addr().String())
+	must(t, os.WriteFile(filepath.Join(folder, "origin.key"), []byte(textOf(t, filepath.Join(first.data, "origin.key"))), 0o600))
+	expectRefusedStart(t, "an empty folder", "--data", folder)
+}
+
+func TestAnOriginSaysSoUntilItCanNoteItsNewSecrets(t *testing.T) {
+	t.Parallel()
+	origin, temp := startOrigin(t), filepath.Join(t.TempDir(), "missing")
+	origin.cmd.Env = append(origin.cmd.Env, "TMPDIR="+temp)
+	origin = replaceSecrets(t, origin)
+	eventually(t, "the warning", func() bool { return origin.warns("secrets-not-noted") })
+	must(t, os.Mkdir(temp, 0o700))
+	eventually(t, "the note", func() bool { return !origin.warns("secrets-not-noted") })
+}
+
+func TestARestoredOriginsTokenOutlastsNewsOfAnEarlierReplacement(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t))
+	folder, keepers := folderWithKeyOf(t, first), startKeepers(t, first, 3)
+	later := replaceSecrets(t, first)
+	waitForSealedSecrets(t, keepers[0])
+	later.kill()
+	restored := later.rebooted().startAgain("--data", folder)
+	expectNewSecrets(t, restored, folder, first.Token)
+	if !restored.takesToken(restored.Token) {
+		t.Error("the token that was printed does not work")
+	}
+}
+
+func TestABackupsTokenOutlastsARestartButNoReplacement(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	printed := backup.Token
+	eventually(t, "the hold to end", func() bool { return !backup.warns("secrets-held") })
+	backup.kill()
+	if backup = backup.startAgain(); !backup.takesToken(printed) {
+		t.Error("the token that was first printed does not work")
+	}
+	replaceSecrets(t, first)
+	eventually(t, "the new token", func() bool { return backup.takesToken(newToken) })
+	if backup.takesToken(printed) {
+		t.Error("it works after the token was replaced")
+	}
+}

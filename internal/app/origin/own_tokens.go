@@ -1,0 +1,52 @@
+package origin
+
+// An origin that holds its secrets prints a token of its own, so that the operator can reach the console meanwhile.
+// That token goes on working, also after a restart, until the operator next replaces the shared one.
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"umbra/internal/base/bounded"
+)
+
+// maxOwnTokens is for how many starts they are remembered.
+const maxOwnTokens = 8
+
+type ownToken struct {
+	SHA256 string `json:"sha256"`
+	Made   int64  `json:"made"` // in Unix nanoseconds
+}
+
+func sha256Of(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
+
+func (o *origin) makeOwnToken() {
+	o.hold.printed = rand.Text()
+	made := max(o.Hooks.Wall(time.Now()).UnixNano(), o.secrets.key.Load().Chosen.Token)
+	o.record.update(func(s *recordState) {
+		s.OwnTokens = bounded.Push(slices.Clone(s.OwnTokens), ownToken{sha256Of(o.hold.printed), made}, maxOwnTokens)
+	})
+}
+
+// forgetOwnTokens is for a replacement that is known to be later than they are, whatever the clocks say.
+func (o *origin) forgetOwnTokens() {
+	if len(o.record.current().OwnTokens) > 0 {
+		o.record.update(func(s *recordState) { s.OwnTokens = nil })
+	}
+}
+
+func (o *origin) isOwnToken(token string) bool {
+	sum, replacedAt := sha256Of(token), o.secrets.key.Load().Chosen.Token
+	return slices.ContainsFunc(o.record.current().OwnTokens, func(t ownToken) bool { return t.SHA256 == sum && t.Made >= replacedAt })
+}
+
+// shownToken is the token to give the operator.
+func (o *origin) shownToken() string {
+	if o.isOwnToken(o.hold.printed) {
+		return o.hold.printed
+	}
+	return o.secrets.current().Token
+}
