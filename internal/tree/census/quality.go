@@ -65,12 +65,13 @@ func (q *Quality) AddQueue(others Quality) {
 type ledger struct {
 	next   uint32                  // the first second that is still open
 	onAir  [wire.MaxTallies]uint32 // the recent seconds in which there was a show to lose
+	dark   [wire.MaxTallies]uint32 // those in which the origin had nothing to send, because its source was cut off
 	closed [RecentSeconds]Seconds  // by the second's number
 	people [RecentSeconds]uint32   // all who were counted in them
 	total  Seconds
 }
 
-// Settle must be called at each round. Nothing is owed for a second in which the origin had no source.
+// Settle must be called at each round. Nothing is owed for a second in which the origin had no source, unless SourceCutOff is set.
 func (t *Total) Settle(now unit.Instant, onAir bool) {
 	l, second := &t.ledger, secondOf(now)
 	oldest := second - tuning.CountSeconds + 1
@@ -86,6 +87,8 @@ func (t *Total) Settle(now unit.Instant, onAir bool) {
 	}
 	if onAir {
 		l.onAir[second%wire.MaxTallies] = second
+	} else if t.SourceCutOff && l.onAir[second%wire.MaxTallies] != second {
+		l.onAir[second%wire.MaxTallies], l.dark[second%wire.MaxTallies] = second, second
 	}
 }
 
@@ -97,6 +100,10 @@ func (t *Total) secondsOf(second uint32) Seconds {
 	s := Seconds{Lost: min(uint64(p.Lost), most), Small: min(uint64(p.Filled), most)}
 	if t.ledger.onAir[second%wire.MaxTallies] == second {
 		s.add(Seconds{Owed: people + uint64(p.Queued), Lost: uint64(p.Queued), Queued: uint64(p.Queued), On: watchedIn(p)})
+	}
+	if t.ledger.dark[second%wire.MaxTallies] == second {
+		// Connected viewers hear only that the source is idle, so they report no loss. Those who are behind do.
+		s.Lost += uint64(p.Watching)
 	}
 	return s
 }

@@ -11,6 +11,9 @@ import (
 
 // Total is the origin's part of the count. Its size is fixed.
 type Total struct {
+	// SourceCutOff says that the source has fallen silent without stopping. The audience is then owed the seconds that do not come.
+	SourceCutOff bool
+
 	fromTree tallies
 	direct   [wire.MaxTallies]batchSum
 	ledger   ledger

@@ -38,6 +38,8 @@ type home struct {
 	cutsSmall bool
 
 	makesNoSmall bool
+	sourceSilent bool
+	excess       int // the bytes that the source adds to each frame, beyond the stream's rate
 
 	seconds   map[uint64]chunk.Picture // in which each was first played in time
 	fullSlot  time.Duration            // for how long the viewer has had one
@@ -124,13 +126,13 @@ func (o *outbox) deliverEach(now unit.Instant, to tree.Node) {
 func (h *home) encode() {
 	const frame = 40 * time.Millisecond
 	feed, into := &h.origin.Full.Feed, h.passed%time.Second
-	if into == 0 {
+	if into == 0 && !h.sourceSilent {
 		feed.BeginChunk(h.now, true)
 	}
-	if into%frame == 0 {
-		feed.Write(h.now, make([]byte, fullRate.Bytes(frame)))
+	if into%frame == 0 && !h.sourceSilent {
+		feed.Write(h.now, make([]byte, fullRate.Bytes(frame)+h.excess))
 	}
-	if into == time.Second-frame {
+	if into == time.Second-frame && !h.sourceSilent {
 		feed.EndChunk(h.now)
 	}
 	if into == 400*time.Millisecond && h.above.last != nil && !h.makesNoSmall {

@@ -1,0 +1,98 @@
+package pictures
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// inEitherPicture runs a test for a viewer that has settled in the full picture, and for one that saves data.
+func inEitherPicture(t *testing.T, name string, test func(*home)) {
+	for _, saves := range []bool{false, true} {
+		t.Run(fmt.Sprintf("%s, saving data %t", name, saves), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.run(5)
+			h.viewer.SaveData(h.now, saves)
+			h.run(15)
+			test(h)
+		})
+	}
+}
+
+func (h *home) expectDark(want, within int) {
+	h.Helper()
+	if got := h.counted(); int(got.Lost-got.Small) < want-within || int(got.Lost-got.Small) > want+within {
+		h.Errorf("%d seconds were dark, and the origin counted %+v", want, got)
+	}
+}
+
+func (h *home) expectAllDarkNow() {
+	h.Helper()
+	if share := h.origin.Status(h.now).Origin.Quality.Recent.DarkShare(); share < 0.85 {
+		h.Errorf("in a blackout, the dark share is %.2f", share)
+	}
+}
+
+// unplayed returns the seconds since the start that the viewer has in neither picture.
+func (h *home) unplayed() int { return int(h.passed/time.Second) - len(h.seconds) }
+
+func TestSecondsThatTheOriginDropsAreDarkWhileThatLasts(t *testing.T) {
+	blackout := func(h *home) {
+		h.excess = fullRate.Bytes(time.Second)
+		h.run(40)
+		h.expectAllDarkNow()
+		h.excess = 0
+	}
+	inEitherPicture(t, "the picture returns", func(h *home) {
+		before := h.unplayed()
+		blackout(h)
+		h.run(25)
+		h.expectDark(h.unplayed()-before, 0)
+	})
+	inEitherPicture(t, "the show is ended", func(h *home) {
+		blackout(h)
+		h.origin.Full.SetEnded(h.now, true)
+		h.run(25)
+		h.expectDark(40, 2)
+	})
+}
+
+func TestASilentSourceIsDarkOnlyIfItWasCutOff(t *testing.T) {
+	for _, cutOff := range []bool{true, false} {
+		inEitherPicture(t, fmt.Sprint("cut off ", cutOff), func(h *home) {
+			h.sourceSilent = true
+			h.origin.Full.Acting().SetSourceCutOff(cutOff)
+			h.run(30)
+			dark, within := 0, 0
+			if cutOff {
+				h.expectAllDarkNow()
+				dark, within = 30, 2
+			}
+			h.sourceSilent = false
+			h.run(25)
+			h.expectDark(dark, within)
+		})
+	}
+}
+
+func TestAnEndAndAReopeningCostNoSecond(t *testing.T) {
+	for _, pauses := range []bool{true, false} {
+		inEitherPicture(t, fmt.Sprint("the source pauses ", pauses), func(h *home) {
+			lengths := []float64{2, 2.5, 4.75}
+			if h.viewer.small == nil { // the small stream never tells of so short an end
+				lengths = append(lengths, 0.25)
+			}
+			for _, endedFor := range lengths {
+				h.sourceSilent = pauses
+				h.run(4.25)
+				h.origin.Full.SetEnded(h.now, true)
+				h.run(endedFor)
+				h.origin.Full.SetEnded(h.now, false)
+				h.run(5.75 - endedFor)
+				h.sourceSilent = false
+				h.run(15)
+			}
+			h.expectDark(0, 0)
+		})
+	}
+}
