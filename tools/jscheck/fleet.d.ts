@@ -37,6 +37,7 @@ interface Status {
 }
 
 interface ReportPeople {
+  small_by_need?: number;
   full: number;
   small: number;
   behind: number;
@@ -81,6 +82,8 @@ interface Incident {
   servers_gone: number;
   servers: Departure[];
   origin?: "takeover" | "restart";
+  ended?: boolean;
+  unheard?: boolean;
 }
 
 interface ReportServer {

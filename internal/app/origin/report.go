@@ -15,10 +15,12 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/app/recap"
 	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/socket"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/failover"
 )
 
 // keepFigures records the event, shares the records with the other origin, and serves their report.
@@ -52,12 +54,19 @@ func (o *origin) otherOrigin() netip.AddrPort {
 
 func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 	var second int64
+	var blackout blackoutWatch
 	for wait.For(ctx, time.Second) {
 		p := o.Peer.Status()
 		look, acting := lookOf(p, o.Health.List()), !director.StandsBy(p)
 		if acting {
+			cutOff := blackout.look(time.Now(), p.State, o.senders.Senders())
+			o.setSourceCutOff(cutOff)
+			if cutOff && !look.OnAir {
+				look.OnAir, look.Each, look.Warnings = true, recap.Sums{}, append(look.Warnings, senderCutOff)
+			}
 			recorder.Look(look)
 		} else {
+			blackout = blackoutWatch{}
 			recorder.Break()
 		}
 		second = look.Second
@@ -66,18 +75,29 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 	recorder.Close(second)
 }
 
+// senderCutOff stands among the report's warnings as the cause of a blackout.
+const senderCutOff = "sender-cut-off"
+
+func (o *origin) setSourceCutOff(cutOff bool) {
+	o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {
+		if root := node.Acting(); root != nil {
+			root.SetSourceCutOff(cutOff)
+		}
+	})
+}
+
 // lookOf takes the same figures as the console shows.
 func lookOf(p peer.Status, warnings []health.Warning) recap.Look {
 	s, on := httpapi.StatusOf(p), p.Origin.Quality.Total.On
 	look := recap.Look{
-		Second: s.OriginTimeMS / 1000, OnAir: s.State == playout.Live,
+		Second: s.OriginTimeMS / 1000, OnAir: s.State == playout.Live, Ended: s.State == playout.Ended, Machine: p.Peer.String(),
 		Totals: recap.Sums{
 			Owed: int64(s.Origin.OwedS), Lost: int64(s.Origin.LostS), Small: int64(s.Origin.SmallS), Dropped: int64(s.Origin.DroppedChunks),
 			Program: int64(on.Programs), Browser: int64(on.Browsers), Phone: int64(on.Phones),
 		},
 	}
 	if a := s.Origin.Audience; a != nil {
-		look.People = &recap.People{Full: int64(a.Watching), Small: int64(a.Small), Behind: int64(a.Behind), Queued: int64(a.Queue)}
+		look.People = &recap.People{Full: int64(a.Watching), Small: int64(a.Small), Behind: int64(a.Behind), Queued: int64(a.Queue), ByNeed: int64(a.SmallByNeed)}
 		look.Each = recap.Sums{ByNeed: int64(a.SmallByNeed)}
 	}
 	for _, w := range warnings {

@@ -46,13 +46,20 @@ type Incident struct {
 	Servers     []Departure `json:"servers"`
 	// Origin is "takeover" or "restart" if another process began to act then.
 	Origin string `json:"origin,omitempty"`
+	// Ended says that the show was off air because the operator had ended it. Nothing else is then given as a cause.
+	Ended bool `json:"ended,omitzero"`
+	// Unheard says that an origin was running, and heard from nobody or from only a part of the audience.
+	Unheard bool `json:"unheard,omitzero"`
 }
+
+// The values of Incident.Origin.
+const takeover, restart = "takeover", "restart"
 
 func (s stretch) kind() Kind {
 	switch {
 	case s.contested:
 		return Parted
-	case s.People == nil:
+	case !s.counted():
 		return Unknown
 	case !s.OnAir:
 		return OffAir
@@ -65,22 +72,23 @@ func (s stretch) kind() Kind {
 // incidents returns the gravest in the order of time, and how many more there were.
 func incidents(show []stretch, went []Departure) (list []Incident, more int) {
 	list = []Incident{}
-	add := func(kind Kind, from, to int64) {
-		if n := len(list); n > 0 && list[n-1].Kind == kind && list[n-1].To == from {
+	add := func(kind Kind, ended bool, from, to int64) {
+		if n := len(list); n > 0 && list[n-1].Kind == kind && list[n-1].Ended == ended && list[n-1].To == from {
 			list[n-1].To = to
 		} else if kind != "" && from < to {
-			list = append(list, Incident{Kind: kind, From: from, To: to, Warnings: []string{}, Servers: []Departure{}})
+			list = append(list, Incident{Kind: kind, Ended: ended, From: from, To: to, Warnings: []string{}, Servers: []Departure{}})
 		}
 	}
 	for i, s := range show {
 		if i > 0 {
-			add(Unknown, show[i-1].to, s.from)
+			add(Unknown, false, show[i-1].to, s.from)
 		}
-		add(s.kind(), s.from, s.to)
+		add(s.kind(), s.kind() == OffAir && s.Ended, s.from, s.to)
 	}
 	for i := range list {
 		list[i].measure(show)
 	}
+	shareOriginChanges(list)
 	list = slices.DeleteFunc(list, func(in Incident) bool { return in.Kind == Dark && in.DarkS == 0 })
 	slices.SortStableFunc(list, func(a, b Incident) int { return cmp.Compare(b.gravity(), a.gravity()) })
 	more = max(0, len(list)-maxIncidents)
@@ -105,10 +113,11 @@ func (in *Incident) measure(show []stretch) {
 	first, _ := slices.BinarySearchFunc(show, in.From-causeBefore, func(s stretch, t int64) int { return cmp.Compare(s.to, t) })
 	for i := first; i < len(show) && show[i].from <= in.To; i++ {
 		s := show[i]
-		if i > 0 && s.Backup != show[i-1].Backup {
-			in.Origin = "takeover"
-		} else if i > 0 && s.run != show[i-1].run {
-			in.Origin = cmp.Or(in.Origin, "restart")
+		recent := i > 0 && s.from >= in.From-causeBefore
+		if in.Kind == Parted || recent && s.ofOtherOrigin(show[i-1]) {
+			in.Origin = takeover
+		} else if recent && s.run != show[i-1].run {
+			in.Origin = cmp.Or(in.Origin, restart)
 		}
 		if s.from == in.To { // it may bring the news that the small picture had some of those seconds
 			sums.Small += max(0, s.Sums.Small-s.Sums.Lost)
@@ -123,11 +132,36 @@ func (in *Incident) measure(show []stretch) {
 			continue
 		}
 		sums.add(s.Sums, 1)
+		in.Unheard = in.Unheard || s.unheard && s.People != nil
 		if p := s.People; p != nil {
 			in.Audience, in.Queued, in.Behind = max(in.Audience, p.all()), max(in.Queued, p.Queued), max(in.Behind, p.Behind)
 		}
 	}
 	in.OwedS, in.DarkS = sums.Owed, sums.dark()
+	if in.Ended {
+		in.Origin, in.Warnings = "", []string{}
+	}
+}
+
+// ofOtherOrigin reports whether two computers recorded the stretches. Of a pair of origins, one or both were started as backups.
+func (s stretch) ofOtherOrigin(last stretch) bool {
+	return s.Backup != last.Backup || s.Backup && s.Machine != last.Machine && s.Machine != "" && last.Machine != ""
+}
+
+// shareOriginChanges names a takeover or a restart in all the incidents that follow one another without a break.
+// One failure is often listed as several: a dark time, then an unknown one, and then the rest of the gap as viewers tell of it.
+func shareOriginChanges(list []Incident) {
+	share := func(from, to *Incident) {
+		if (from.To == to.From || from.From == to.To) && to.Kind != OffAir {
+			to.Origin = cmp.Or(to.Origin, from.Origin)
+		}
+	}
+	for i := 1; i < len(list); i++ {
+		share(&list[i-1], &list[i])
+	}
+	for i := len(list) - 1; i > 0; i-- {
+		share(&list[i], &list[i-1])
+	}
 }
 
 // blame takes departures with the operator's servers first.

@@ -27,7 +27,7 @@ func points(show []stretch, w Window) []Point {
 	from, to := max(w.From, show[0].from), min(cmp.Or(w.To, math.MaxInt64), show[len(show)-1].to)
 	width := (to - from) / chartPoints
 	for _, s := range show {
-		if s.People == nil || s.to <= from || s.from >= to {
+		if !s.counted() || s.to <= from || s.from >= to {
 			continue
 		}
 		if n := len(list); n == 0 || list[n-1].To != s.from || s.from-list[n-1].From >= width {

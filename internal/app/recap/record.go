@@ -33,14 +33,22 @@ type Span struct {
 	Sums   Sums    `json:"sums,omitzero" cbor:"6,keyasint"`
 	// Warnings are the codes of those that were active. Their texts can name addresses, and are left out.
 	Warnings []string `json:"warnings,omitempty" cbor:"7,keyasint,omitempty"`
+	// Ended says that the operator had ended the show.
+	Ended bool `json:"ended,omitzero" cbor:"8,keyasint,omitempty"`
+	// MostBehind is the most people who were behind in any of its seconds.
+	MostBehind int64 `json:"most_behind,omitzero" cbor:"9,keyasint,omitempty"`
+	// Machine is the origin's name as a peer, which outlasts a restart. Records of earlier releases lack it.
+	Machine string `json:"machine,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
-// People is the audience of one second. Each person is in one of these.
+// People is the audience of one second. Each person is in one of the first four figures.
 type People struct {
 	Full   int64 `json:"full" cbor:"1,keyasint,omitempty"`
 	Small  int64 `json:"small" cbor:"2,keyasint,omitempty"`
 	Behind int64 `json:"behind" cbor:"3,keyasint,omitempty"`
 	Queued int64 `json:"queued" cbor:"4,keyasint,omitempty"`
+	// ByNeed are those of Small who have a slow line, or save data.
+	ByNeed int64 `json:"small_by_need,omitzero" cbor:"5,keyasint,omitempty"`
 }
 
 func (p *People) all() int64 {

@@ -22,7 +22,10 @@ const (
 type Look struct {
 	Second int64 // in Unix time, on the broadcast's clock
 	OnAir  bool
-	People *People // nil while they are not known
+	Ended  bool
+	// Machine is the value of Span.Machine.
+	Machine string
+	People  *People // nil while they are not known
 	// Totals only rise while the origin acts. They cover the seconds for which no more counts can come.
 	Totals Sums
 	// Each is what every second on air adds to the other sums.
@@ -95,17 +98,20 @@ func (r *Recorder) extend(then Look, seconds int64, sums Sums) {
 	// The first second off air is written at once, since it shows that the show's figures are whole.
 	wentOffAir := r.onAir && !then.OnAir
 	r.onAir = then.OnAir
-	if r.open != nil && (r.open.Span.OnAir != then.OnAir || (r.open.Span.People == nil) != (then.People == nil)) {
+	if r.open != nil && !r.open.Span.goesOnIn(then) {
 		r.closeSpan()
 	}
 	if r.open == nil {
-		r.open = &Record{At: r.next, Span: &Span{OnAir: then.OnAir, Backup: r.backup, FirstRun: r.firstRun}}
+		r.open = &Record{At: r.next, Span: &Span{OnAir: then.OnAir, Ended: then.Ended, Machine: then.Machine, Backup: r.backup, FirstRun: r.firstRun}}
 	}
 	s := r.open.Span
 	s.Seconds += seconds
 	s.Sums.add(sums, 1)
 	if then.People.all() >= s.People.all() {
 		s.People = then.People
+	}
+	if then.People != nil {
+		s.MostBehind = max(s.MostBehind, then.People.Behind)
 	}
 	for _, code := range then.Warnings {
 		if len(s.Warnings) < maxWarnings && !slices.Contains(s.Warnings, code) {
@@ -115,6 +121,11 @@ func (r *Recorder) extend(then Look, seconds int64, sums Sums) {
 	if wentOffAir || s.OnAir && s.Seconds >= onAirSpan || s.Seconds >= offAirSpan {
 		r.closeSpan()
 	}
+}
+
+// goesOnIn reports whether the report would treat a look's second as it does those of the span.
+func (s *Span) goesOnIn(l Look) bool {
+	return s.OnAir == l.OnAir && s.Ended == l.Ended && (s.People == nil) == (l.People == nil) && (s.People.all() == 0) == (l.People.all() == 0)
 }
 
 func (r *Recorder) closeSpan() {

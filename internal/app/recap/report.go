@@ -14,7 +14,7 @@ type Report struct {
 	To   int64 `json:"to"`
 	// EarlierUnknown says that an origin may have run before the first record.
 	EarlierUnknown bool `json:"earlier_unknown"`
-	// OpenEnded says that the show was still on air when its figures end.
+	// OpenEnded says that the show was still on air when its figures end, and is not known to have been ended since.
 	OpenEnded bool  `json:"open_ended"`
 	OnAirS    int64 `json:"on_air_s"`
 	// UnknownS are the seconds of the show for which the audience is not known, or only a part of it. The sums are then lower bounds.
@@ -56,7 +56,7 @@ func reportOf(records []Record, listed []fleet.Server, charts Window) (r Report)
 	r.EarlierUnknown = len(line) > 0 && !line[0].FirstRun
 	for i, s := range line {
 		r.Sums.add(s.Sums, 1) // viewers tell of their last losses when the show is already off air
-		r.OpenEnded = r.OpenEnded && s.from != r.To
+		r.OpenEnded = r.OpenEnded && s.from != r.To && !(s.Ended && s.from > r.To)
 		if i > 0 && (s.from <= r.From || s.from > r.To) {
 			r.UnknownOutsideS += s.from - line[i-1].to
 		}
@@ -66,7 +66,7 @@ func reportOf(records []Record, listed []fleet.Server, charts Window) (r Report)
 		if s.OnAir {
 			r.OnAirS += s.Seconds
 		}
-		if s.People != nil && !s.contested {
+		if s.counted() && !s.contested {
 			r.UnknownS -= s.Seconds
 		}
 		if s.OnAir && s.People.all() > r.Peak.all() {

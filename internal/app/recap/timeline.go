@@ -14,7 +14,12 @@ type stretch struct {
 	from, to int64
 	// contested says that the other origin had an audience at the same time, which is left out.
 	contested bool
+	// unheard says that people were there, or may have been, whose counts did not reach the origin.
+	unheard bool
 }
+
+// counted reports whether an origin knew its audience.
+func (s stretch) counted() bool { return s.People != nil && !s.unheard }
 
 // timeline returns spans in order, of which no two share a second. Two origins can both act while they are parted, and a viewer
 // with no parent then tells its count to both. So their figures are never added, and the span with the larger audience counts.
@@ -44,7 +49,22 @@ func timeline(records []Record) (kept []stretch) {
 		}
 		last.contested = contested
 	}
+	markUnheard(kept)
 	return kept
+}
+
+// markUnheard finds the stretches on air in which the origin may have been cut off from its audience.
+func markUnheard(line []stretch) {
+	var most int64 // the largest audience so far
+	for i, s := range line {
+		// An origin that hears nobody any more cannot tell whether all have left.
+		line[i].unheard = s.OnAir && most > 0 && s.People.all() == 0
+		// Whoever is behind has played before, and has been there since. Any smaller count since then lacked some of those people.
+		for j := i - 1; s.MostBehind > 0 && s.MostBehind <= most && line[j].People.all() < s.MostBehind; j-- {
+			line[j].unheard = line[j].OnAir
+		}
+		most = max(most, s.People.all())
+	}
 }
 
 func (s stretch) outweighs(other stretch) bool {

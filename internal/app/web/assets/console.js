@@ -33,10 +33,11 @@ const figure = (value, format) => (value === undefined ? "–" : format(value));
 function showAudience(status) {
   const origin = status?.backup?.acting === false ? undefined : status?.origin;
   const tree = origin && status?.subtree.size ? status.subtree : undefined;
+  const sourceIdle = status?.state === "source-idle"; // nobody has a picture then, though the viewers are connected
   write({
     "viewers": figure(origin?.watching, count),
     "small": figure(origin?.small, count),
-    "no-picture": figure(origin?.no_picture, count),
+    "no-picture": figure(sourceIdle && origin?.watching !== undefined ? origin.watching + origin.small + origin.no_picture : origin?.no_picture, count),
     "spare": figure(origin?.spare, count),
     "queue": figure(origin?.queue, count),
     "behind": figure(origin?.behind, count),
@@ -46,7 +47,7 @@ function showAudience(status) {
     "capacity": status?.state === "ended" ? "" : origin?.capacity?.text ?? "",
     "tree-detail": describeTree(status),
   });
-  showLosses(origin);
+  showLosses(origin, sourceIdle);
   showTreeTop(status?.children ?? []);
 }
 
@@ -66,9 +67,9 @@ function describeCaveats(origin) {
 /** From these shares on, the seconds with no picture are shown as degraded and as critical. */
 const SOME_LOST = 0.001, MUCH_LOST = 0.05;
 
-/** @param {Status["origin"]} origin */
-function showLosses(origin) {
-  const share = origin?.dark_share;
+/** @param {Status["origin"]} origin @param {boolean} sourceIdle */
+function showLosses(origin, sourceIdle) {
+  const share = sourceIdle && !origin?.dark_share ? undefined : origin?.dark_share; // a pause has no seconds to take a share of
   const measured = !!origin && share !== undefined && origin.watching + origin.small + origin.no_picture > 0;
   if (measured) say("lost", percent(share), share >= MUCH_LOST ? "critical" : share >= SOME_LOST ? "degraded" : "good");
   else say("lost", "–", "plain");

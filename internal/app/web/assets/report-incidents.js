@@ -10,6 +10,7 @@ const CAUSES = {
   "source-backlog": "The source's video waited at the origin.",
   "two-sources": "Two sources were sending at once.",
   "two-origins": "Another origin was running with the same key.",
+  "sender-cut-off": "The sender on air had fallen silent.",
   "encoder-offline": "The encoder had gone.",
   "encoder-refused": "The origin refused the encoder's stream.",
   "encoder-slow": "The encoder sent too slowly.",
@@ -23,7 +24,8 @@ const CAUSES = {
 };
 
 /** @param {Incident} incident */
-function whatOf({ kind, dark_s: dark, owed_s: owed, audience }) {
+function whatOf({ kind, dark_s: dark, owed_s: owed, audience, unheard }) {
+  if (kind === "unknown" && unheard) return "Not known. The origin heard from nobody, or from only a part of the audience.";
   if (kind === "unknown") return "Not known. No origin counted the audience.";
   if (kind === "parted") return "Known in part. Both origins had an audience, and only the larger one is counted.";
   if (kind === "off-air") return `Off air, with up to ${plural(audience, "person", "people")} waiting.`;
@@ -47,8 +49,14 @@ function causesOf(incident) {
     kind === "dark" && behind && `Up to ${count(behind)} fell behind or were cut off.`,
   ].filter(Boolean).join(" ");
   const servers = serversOf(incident);
-  const nothing = kind === "off-air" ? "The origin had no source, or the show had been ended." : "Nothing that explains it.";
-  return make("span", {}, ...servers, seen || (servers.length ? "" : nothing));
+  return make("span", {}, ...servers, seen || (servers.length ? "" : usualCause(incident)));
+}
+
+/** What to say if the origin saw no trouble then. @param {Incident} incident */
+function usualCause({ kind, ended, unheard }) {
+  if (ended) return "The show had been ended.";
+  if (unheard) return "The origin's line was down, or everybody had left.";
+  return kind === "off-air" ? "The origin had no source, or the show had been ended." : "Nothing that explains it.";
 }
 
 /** @param {Incident} incident */

@@ -1,0 +1,35 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/app/sender/receiver"
+	"umbra/internal/stream/playout"
+)
+
+func TestOnlyASenderThatFellSilentOnAirMakesABlackout(t *testing.T) {
+	const live, idle, ended = playout.Live, playout.SourceIdle, playout.Ended
+	type look struct {
+		second  int64
+		state   playout.State
+		sender  string
+		silentS int
+		want    bool
+	}
+	for name, looks := range map[string][]look{
+		"until the picture is back":   {{1, idle, "silent", 3, true}, {30, idle, "silent", 32, true}, {31, idle, "connected", 0, true}, {32, live, "connected", 0, false}},
+		"until the show is ended":     {{1, idle, "silent", 3, true}, {2, ended, "silent", 4, false}, {3, idle, "silent", 5, false}},
+		"until the sender stops":      {{1, idle, "silent", 3, true}, {9, idle, "stopped", 0, false}},
+		"not after the encoder stops": {{1, idle, "connected", 0, false}, {20, idle, "silent", 3, false}},
+		"not for one that went early": {{1, idle, "silent", 60, false}},
+	} {
+		var w blackoutWatch
+		w.look(time.Unix(0, 0), live, nil)
+		for _, l := range looks {
+			if got := w.look(time.Unix(l.second, 0), l.state, []receiver.Sender{{State: l.sender, SilentS: l.silentS}}); got != l.want {
+				t.Errorf("%s: got %t at %+v", name, got, l)
+			}
+		}
+	}
+}
