@@ -65,6 +65,19 @@ func TestEveryViewerIsInOneCountAndTheAdvisedServersLightAll(t *testing.T) {
 	}
 }
 
+func TestAdviceBesideALargeSmallPictureCanBeFollowed(t *testing.T) {
+	for servers := range 150 {
+		c := Crowd{Viewers: 200_000, Phones: 1, SlowLines: 0.18, Servers: servers, ServerUpload: UsualServer, OriginUpload: 60 * unit.Mbps, Small: 500 * unit.Kbps}
+		p, err := c.Plan(2 * unit.Mbps)
+		if err != nil || p.StreamMbps != 0 && p.StreamMbps <= c.Small.InMbps() {
+			t.Errorf("with %d servers, it advises a stream of %v Mbps: %v", servers, p.StreamMbps, err)
+		}
+		if servers == 0 && !strings.Contains(p.Text, "for all but the 1,000 whose lines are too slow") {
+			t.Error(p.Text)
+		}
+	}
+}
+
 func TestTheSentence(t *testing.T) {
 	for want, a := range map[string]Advice{
 		"The uploads can carry the full picture to the audience of 1,000, and about 12,300 more.":                                                                                          Live(1000, 0, 13_345, 2*unit.Mbps),

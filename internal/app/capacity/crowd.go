@@ -75,10 +75,20 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 		return c
 	}
 	p := Plan{Counts: c.counts(stream, inARush)}
-	p.Advice = advise(c.Viewers, stream, c.ServerUpload, func(stream unit.Rate, more int) room { return with(more).outcomeAt(stream, inARush).room })
+	p.Advice = advise(c.Viewers, stream, c.ServerUpload, func(rate unit.Rate, more int) room {
+		r := with(more).outcomeAt(rate, inARush).room
+		if rate < stream && rate <= c.Small { // --small must be less than the stream's rate, so this is no remedy
+			r.places = 0
+		}
+		return r
+	})
 	p.ServersForPicture = fewestServers(func(more int) bool { return with(more).outcomeAt(stream, inATrickle).unlit == 0 })
 	if p.ServersForPicture > 0 {
-		p.Text += fmt.Sprintf(" A small picture for everybody takes %s.", moreServers(p.ServersForPicture, c.ServerUpload))
+		who := "everybody"
+		if tooSlow := with(p.ServersForPicture).counts(stream, inATrickle).NoPicture; tooSlow > 0 {
+			who = fmt.Sprintf("all but the %s whose lines are too slow for it", Digits(tooSlow))
+		}
+		p.Text += fmt.Sprintf(" A small picture for %s takes %s.", who, moreServers(p.ServersForPicture, c.ServerUpload))
 	}
 	ends := Range{Worst: c.counts(stream, inATrickle), Best: c.counts(stream, afterTurnover)}
 	if float64(ends.Worst.NoPicture-ends.Best.NoPicture) > leastRange*float64(c.Viewers) {
