@@ -451,3 +451,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - ["Within" refused "5 seconds"](within-refuses-words.md)
 - [A click on a frozen origin overwrote the other origin's decision](woken-origin-overwrites.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](writes-below-the-mount.md)
+- [A blackout of any length counted as 8 s](blackout-counted-as-8-s.md)
+- [A sender's failed line counted as a pause of the show](cut-sender-was-a-pause.md)
+- [The report took an outage of the origin's line for an empty audience](outage-reported-as-no-audience.md)
+- [`umbra plan` gave advice that did not hold](plan-promised-everybody-a-picture.md)
+- [A reopening counted as a dark second](reopening-counted-as-a-loss.md)
+- [The report gave wrong causes around a takeover and an end](report-gave-wrong-causes.md)
+- [The report called a takeover a restart](takeover-called-a-restart.md)
