@@ -458,3 +458,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A reopening counted as a dark second](reopening-counted-as-a-loss.md)
 - [The report gave wrong causes around a takeover and an end](report-gave-wrong-causes.md)
 - [The report called a takeover a restart](takeover-called-a-restart.md)
+- [Servers from one disk image were listed as one](cloned-servers-had-one-line.md)
+- [A server that was replaced within 7 s was listed twice](quick-replacement-listed-twice.md)
+- [A server that took over 7 s to restart raised no warning](slow-restart-unreported.md)

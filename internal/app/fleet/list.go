@@ -48,6 +48,10 @@ type Server struct {
 	Peer string `json:"peer"`
 	Key  string `json:"key"`
 	Run  string `json:"run"`
+	// Copy tells a line from an earlier one with the same key. It is the first run that it listed.
+	Copy string `json:"-"`
+	// Cloned says that another server is running with the same key.
+	Cloned bool `json:"cloned,omitzero"`
 	// Own says that it has the operator's pass, or that the link names it.
 	Own       bool           `json:"own"`
 	WrongPass bool           `json:"wrong_pass"`
@@ -63,17 +67,18 @@ func (s Server) Label() string { return cmp.Or(s.Name, s.Peer) }
 
 type entry struct {
 	Server
-	number     uint64 // of its newest check-in; zero if it comes from the disk
-	earlierRun string
-	missed     bool // the last look found it gone
+	number       uint64 // of its newest check-in; zero if it comes from the disk
+	earlierRun   string
+	missed       bool // the last look found it gone
+	hasTakenLine bool // it has replaced a server that had gone, and so can replace no other
 	// These are numbers of looks.
-	heardAt, heardAtAddr, ownAt, restartedAt, testAt int
+	listedAt, heardAt, heardAtAddr, ownAt, restartedAt, testAt int
 }
 
 // List is the servers that an origin knows. It is safe for concurrent use.
 type List struct {
 	mu           sync.Mutex
-	entries      map[string]*entry // by key
+	entries      map[string]*entry // by Server.Line
 	looks        int
 	crowdedUntil int
 	tries        map[netip.Prefix]int // for a volunteer's place, since the last look
@@ -86,8 +91,8 @@ func (l *List) take(c checkIn, from sender) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	key, run := hex.EncodeToString(c.key[:]), hex.EncodeToString(c.run[:])
-	e := entry{Server: Server{Key: key, Peer: c.key.String()}}
-	old := l.entries[key]
+	e := l.newLine(Server{Key: key, Peer: c.key.String(), Run: run, Addr: from.addr, Figures: c.Figures})
+	old := l.lineOf(e.Server)
 	if old != nil {
 		e = *old
 	}
@@ -102,7 +107,7 @@ func (l *List) take(c checkIn, from sender) {
 		return
 	}
 	if run != e.Run {
-		e.Restarted, e.restartedAt = e.State == Up, l.looks
+		e.Restarted, e.restartedAt = e.failed(), l.looks
 		e.Run, e.earlierRun = run, e.Run
 	}
 	// A server with two addresses checks in from both. It keeps the first, and the link need name only one.
@@ -130,7 +135,7 @@ func (l *List) take(c checkIn, from sender) {
 	}
 	l.tries[networkOf(e.Addr)]++
 	if e.Own || l.tries[networkOf(e.Addr)] <= triesPerLook {
-		delete(l.entries, key)
+		delete(l.entries, e.Line())
 		l.place(&e)
 	}
 }
@@ -141,10 +146,12 @@ func (l *List) Look() (servers []Server) {
 	defer l.mu.Unlock()
 	l.looks++
 	clear(l.tries)
+	l.markClones()
 	for key, e := range l.entries {
 		silence := l.looks - e.heardAt
 		if silence >= goneAfter && !e.State.Gone() {
 			e.State = Silent
+			l.handOver(e)
 		}
 		e.Restarted = e.Restarted && e.State == Up && l.looks-e.restartedAt < recently
 		if !e.Own && silence > volunteersStay {

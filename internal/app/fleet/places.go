@@ -47,7 +47,7 @@ func (l *List) place(e *entry) {
 	case !e.Own && len(kind) >= maxVolunteers, len(kind) >= maxOwn:
 		rivals = kind
 	default:
-		l.entries[e.Key] = e
+		l.entries[e.Line()] = e
 		return
 	}
 	// A server that is up gives way only to one from a network that has fewer.
@@ -60,7 +60,7 @@ func (l *List) place(e *entry) {
 	}
 	if weakest.State.Gone() || size(weakest) > size(e)+1 {
 		delete(l.entries, weakest.Key)
-		l.entries[e.Key] = e
+		l.entries[e.Line()] = e
 	}
 }
 
@@ -77,6 +77,7 @@ func (l *List) dropNamesake(e *entry) {
 	var first *entry
 	for _, old := range l.entries {
 		if e.replaces(old) {
+			e.hasTakenLine = true
 			return
 		}
 		if old.Own && old.State.Gone() && old.Name == e.Name && (first == nil || old.heardAt < first.heardAt) {
@@ -84,6 +85,7 @@ func (l *List) dropNamesake(e *entry) {
 		}
 	}
 	if first != nil {
-		delete(l.entries, first.Key)
+		e.hasTakenLine = true
+		delete(l.entries, first.Line())
 	}
 }

@@ -63,11 +63,16 @@ func (l *List) recall(servers []Server) {
 	defer l.mu.Unlock()
 	present := slices.Collect(maps.Values(l.entries))
 	for _, s := range servers {
-		e := &entry{Server: s, heardAt: l.looks}
+		e := new(l.newLine(s))
+		e.heardAt, e.hasTakenLine = l.looks, true
 		if !s.State.Gone() {
 			e.State = Awaited
 		}
-		if l.entries[s.Key] == nil && !slices.ContainsFunc(present, func(p *entry) bool { return p.replaces(e) }) {
+		sharesKey := slices.ContainsFunc(servers, func(other Server) bool { return other.Key == s.Key && other.Run != s.Run })
+		standsFor := func(p *entry) bool {
+			return p.replaces(e) || p.Key == s.Key && (!sharesKey || p.Run == s.Run || p.Addr == s.Addr)
+		}
+		if !slices.ContainsFunc(present, standsFor) {
 			l.place(e)
 		}
 	}

@@ -25,11 +25,14 @@ type Watch struct {
 
 // Look raises or clears each warning.
 func (w *Watch) Look(s Status) {
-	var own, gone, volunteersGone, restarted []Server
+	var own, gone, volunteersGone, restarted, cloned []Server
 	var volunteersFed uint32
 	for _, server := range s.Servers {
 		if server.Own {
 			own = append(own, server)
+		}
+		if server.Own && server.Cloned {
+			cloned = append(cloned, server)
 		}
 		switch {
 		case server.State.Gone() && server.Own:
@@ -58,6 +61,11 @@ func (w *Watch) Look(s Status) {
 		Code: WarningPrefix + "restarted", Severity: health.Degraded,
 		Text:   fmt.Sprintf("Your servers that have failed and started again in the last minute: %d. %s.", len(restarted), names(restarted)),
 		Advice: "Their viewers had to move. Look at their logs.",
+	})
+	w.Health.RaiseIf(len(cloned) > 0, health.Warning{
+		Code: WarningPrefix + "cloned", Severity: health.Degraded,
+		Text:   fmt.Sprintf("Your servers that share their key with another, as copies of one disk do: %d. %s.", len(cloned), names(cloned)),
+		Advice: "They can push each other out of their places. On each, stop umbra, delete peer.key from its data folder, and start it again.",
 	})
 	w.lookAtRisk(s.Worst)
 }

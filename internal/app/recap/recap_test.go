@@ -160,6 +160,23 @@ func TestAServersRunCountsOnceAndAnOriginThatIsCutOffMissesNobody(t *testing.T) 
 	}
 }
 
+func TestClonesAreListedApartAndASlowRestartIsOneFailure(t *testing.T) {
+	book := NewBook()
+	o := startOrigin(book, false)
+	list := append(server("a", "1", fleet.Up, 20), server("a", "2", fleet.Up, 10)...)
+	b := &list[1]
+	b.Name, b.Copy, b.Cloned = "b", "2", true
+	o.Servers(began, list, true)
+	b.State = fleet.Silent
+	o.Servers(began+10, list, true)
+	b.State, b.Run, b.Restarted, b.Given.Bytes = fleet.Up, "3", true, 1
+	o.Servers(began+40, list, true)
+	got := book.Report(list, Window{}).List
+	if len(got) != 2 || got[0].Went != 0 || got[1].Name != "b" || got[1].Went != 1 || got[1].Bytes != 11 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestMadeUpServersFillNeitherTheBookNorTheReport(t *testing.T) {
 	book := NewBook()
 	o := startOrigin(book, false)

@@ -106,6 +106,8 @@ type ServerNote struct {
 	Given fleet.Given `json:"given" cbor:"5,keyasint"`
 	// Went is the state of a server that had just gone.
 	Went fleet.State `json:"went,omitempty" cbor:"6,keyasint,omitempty"`
+	// Cloned says that another server was running with the same key.
+	Cloned bool `json:"cloned,omitzero" cbor:"8,keyasint,omitempty"`
 	// LastVolunteer says that this run of the origin noted no volunteer's server after this one.
 	LastVolunteer bool `json:"last_volunteer,omitzero" cbor:"7,keyasint,omitempty"`
 }

@@ -45,7 +45,7 @@ type Recorder struct {
 	open    *Record
 	onAir   bool // in the second before next
 
-	servers        map[string]*noted // by key
+	servers        map[string]*noted // by fleet.Server.Line
 	volunteerNotes int
 }
 

@@ -17,7 +17,7 @@ type noted struct {
 }
 
 func noteOf(s fleet.Server) ServerNote {
-	return ServerNote{Peer: s.Peer, Run: s.Run, Name: s.Name, Own: s.Own, Given: s.Given}
+	return ServerNote{Peer: s.Peer, Run: s.Run, Name: s.Name, Own: s.Own, Given: s.Given, Cloned: s.Cloned}
 }
 
 // Servers must be called about once a second with the whole list, also while the origin stands by.
@@ -26,17 +26,17 @@ func (r *Recorder) Servers(second int64, list []fleet.Server, acting bool) {
 	unlisted := r.servers
 	r.servers = make(map[string]*noted, len(list))
 	for _, s := range list {
-		n := unlisted[s.Key]
-		delete(unlisted, s.Key)
+		n := unlisted[s.Line()]
+		delete(unlisted, s.Line())
 		if n != nil && n.seen.Run != s.Run {
-			r.finish(second, n, acting && s.Restarted)
+			r.finish(second, n, acting && s.Restarted && !n.gone)
 			n = nil
 		}
 		if n == nil {
 			n = &noted{gone: s.State.Gone()}
 		}
 		went := s.State.Gone() && !n.gone
-		r.servers[s.Key], n.seen, n.gone = n, noteOf(s), s.State.Gone()
+		r.servers[s.Line()], n.seen, n.gone = n, noteOf(s), s.State.Gone()
 		switch {
 		case went && acting:
 			r.note(second, n, s.State)

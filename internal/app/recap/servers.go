@@ -70,26 +70,39 @@ func departures(notes []Record, line []stretch) []Departure {
 
 // serversOf takes the highest figures that any origin has seen of each run, and adds up the runs.
 func serversOf(notes []Record, listed []fleet.Server, went []Departure) (s Servers) {
-	type run struct{ peer, run string }
-	runs, servers := map[run]fleet.Given{}, map[string]*Server{}
-	take := func(n ServerNote) {
-		had, now := runs[run{n.Peer, n.Run}], n.Given
-		runs[run{n.Peer, n.Run}] = fleet.Given{FullS: max(had.FullS, now.FullS), SmallS: max(had.SmallS, now.SmallS), Bytes: max(had.Bytes, now.Bytes), Most: max(had.Most, now.Most)}
-		servers[n.Peer] = &Server{Peer: n.Peer, Name: n.Name, Own: n.Own || servers[n.Peer] != nil && servers[n.Peer].Own}
-		s.VolunteersLeftOut = s.VolunteersLeftOut || n.LastVolunteer
-	}
+	var all []ServerNote
 	for _, r := range notes {
-		take(*r.Server)
+		all = append(all, *r.Server)
 	}
 	for _, server := range listed {
-		take(noteOf(server))
+		all = append(all, noteOf(server))
+	}
+	cloned := map[string]bool{}
+	for _, n := range all {
+		cloned[n.Peer] = cloned[n.Peer] || n.Cloned
+	}
+	// Servers that share a key are told apart by their names.
+	lineOf := func(peer, name string) string {
+		if cloned[peer] {
+			return peer + " " + name
+		}
+		return peer
+	}
+	type run struct{ line, run string }
+	runs, servers := map[run]fleet.Given{}, map[string]*Server{}
+	for _, n := range all {
+		line := lineOf(n.Peer, n.Name)
+		had, now := runs[run{line, n.Run}], n.Given
+		runs[run{line, n.Run}] = fleet.Given{FullS: max(had.FullS, now.FullS), SmallS: max(had.SmallS, now.SmallS), Bytes: max(had.Bytes, now.Bytes), Most: max(had.Most, now.Most)}
+		servers[line] = &Server{Peer: n.Peer, Name: n.Name, Own: n.Own || servers[line] != nil && servers[line].Own}
+		s.VolunteersLeftOut = s.VolunteersLeftOut || n.LastVolunteer
 	}
 	for of, given := range runs {
-		sum := servers[of.peer]
+		sum := servers[of.line]
 		sum.Given = fleet.Given{FullS: sum.FullS + given.FullS, SmallS: sum.SmallS + given.SmallS, Bytes: sum.Bytes + given.Bytes, Most: max(sum.Most, given.Most)}
 	}
 	for _, d := range went {
-		server := servers[d.Peer]
+		server := servers[lineOf(d.Peer, d.Name)]
 		server.Went, server.LastWent = server.Went+1, &d
 	}
 	var own, others []Server
