@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -54,10 +55,14 @@ func (s Settings) videoTrack() ([]byte, error) {
 	}
 	const dotsPerInch, depth = 72 * fixedOne, 24
 	width, height := uint16(sps.Width()), uint16(sps.Height())
+	shape, shownWidth := []byte(nil), width
+	if across, down := pixelShape(sps); across != down {
+		shape, shownWidth = boxed("pasp", u32(across, down)), uint16(min(uint32(width)*across/down, math.MaxUint16))
+	}
 	config := boxed("avcC", []byte{1}, s.SPS[1:4], []byte{0xff, 0xe1}, u16(uint16(len(s.SPS))), s.SPS, []byte{1}, u16(uint16(len(s.PPS))), s.PPS)
 	description := boxed("avc1", u32(0, 1), zeros(16), u16(width, height), u32(dotsPerInch, dotsPerInch, 0), u16(1), zeros(32), u16(depth, 0xffff),
-		config, boxed("btrt", u32(0, nominalVideoRate, nominalVideoRate)))
-	header := boxed("tkhd", u32(3, 0, 0, videoTrack), zeros(24), unitMatrix, u16(width, 0, height, 0))
+		config, shape, boxed("btrt", u32(0, nominalVideoRate, nominalVideoRate)))
+	header := boxed("tkhd", u32(3, 0, 0, videoTrack), zeros(24), unitMatrix, u16(shownWidth, 0, height, 0))
 	return track(header, "vide", "VideoHandler", boxed("vmhd", u32(1, 0, 0)), description), nil
 }
 

@@ -32,8 +32,10 @@ const (
 )
 
 // toMono is the filter for each count of channels. It keeps that count, so that a player which changes
-// picture need not start its sound again. Two equal channels cost no more than one.
-var toMono = map[uint8]string{1: "anull", 2: "pan=stereo|c0<c0+c1|c1<c0+c1"}
+// picture need not start its sound again. Two equal channels cost no more than one. Their weights differ,
+// since channels of opposite signs, as from a miswired microphone, would otherwise cancel.
+// One channel needs a filter too, because ffmpeg decodes HE-AAC to two.
+var toMono = map[uint8]string{1: "aformat=channel_layouts=mono", 2: "pan=stereo|c0=0.7*c0+0.3*c1|c1=0.7*c0+0.3*c1"}
 
 // ffmpeg encodes one chunk at a time.
 type ffmpeg struct{ program string }
@@ -96,9 +98,9 @@ func (f ffmpeg) arguments(s second) []string {
 		sound = fmt.Sprintf("-af %s -c:a aac -ar %d -b:a %d", toMono[s.settings.Audio.Channels], s.settings.Audio.Rate, soundRate)
 	}
 	return strings.Fields(strings.Join([]string{
-		"-hide_banner -nostdin -loglevel error -copyts -f mp4 -i pipe:0",
+		"-hide_banner -nostdin -loglevel error -copyts -noautorotate -f mp4 -i pipe:0",
 		"-filter_threads 1 -vf", f.filters(s),
-		videoOptions(max(videoRate.Bytes(s.length().Duration())-headerBytes, leastVideo), len(s.smallFrames())),
+		videoOptions(max(videoRate.Bytes(min(s.length().Duration(), longestShare))-headerBytes, leastVideo), len(s.smallFrames())),
 		sound,
 		"-movflags empty_moov+default_base_moof+skip_trailer -f mp4 pipe:1",
 	}, " "))
@@ -106,13 +108,19 @@ func (f ffmpeg) arguments(s second) []string {
 
 // filters pick the chunk's pictures, and give them one frame rate, since players take a change of it for a break.
 func (f ffmpeg) filters(s second) string {
-	count, shown := len(s.smallFrames()), s.start()+s.keyframe.Delay-s.pictures[0].DTS
+	var lastShown media.Ticks
+	for _, f := range s.pictures {
+		lastShown = max(lastShown, f.DTS+f.Delay)
+	}
+	// With B-frames, all the pictures so far may be due before the chunk's first. The last of them then stands in for it.
+	count, shown := len(s.smallFrames()), min(s.start()+s.keyframe.Delay, lastShown)-s.pictures[0].DTS
 	shrink := fmt.Sprintf("min(1,sqrt(%.0f/(iw*sar*ih)))", float64(s.rate)/bitsPerPixel)
 	return strings.Join([]string{
 		fmt.Sprintf("setpts=PTS-(%d)", shown),
 		fmt.Sprintf("fps=%d/%d:start_time=0:eof_action=pass", media.Ticks(count)*media.Second, s.length()),
-		fmt.Sprintf("tpad=stop=%d:stop_mode=clone,trim=end_frame=%[1]d", count),
-		fmt.Sprintf("settb=1/%d,setpts=N", frameRate),
+		fmt.Sprintf("tpad=stop=%d:stop_mode=clone", count+1),
+		// The second fps gives each picture its new length. Some versions of ffmpeg would add pictures to fill the old one.
+		fmt.Sprintf("settb=1/%d,setpts=N,fps=%[1]d,trim=end_frame=%d", frameRate, count),
 		fmt.Sprintf("scale='max(2,2*round(iw*sar*%s/2))':'max(2,2*round(ih*%[1]s/2))',setsar=1,format=yuv420p", shrink),
 	}, ",")
 }

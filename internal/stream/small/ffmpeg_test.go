@@ -19,6 +19,7 @@ func TestEachSmallChunkShowsItsOwnSecond(t *testing.T) {
 		"B-frames":      {30, ""},
 		"no sound":      {25, "-an -bf 0"},
 		"a slow camera": {1, "-bf 0"},
+		"five a second": {5, "-bf 0"},
 		"upright, fast": {60, "-s 406x720 -aspect 9:16 -ar 44100"},
 		"intra refresh": {30, "-bf 0 -x264-params repeat-headers=1:intra-refresh=1"},
 	} {

@@ -64,15 +64,17 @@ type history struct {
 // add takes the next full chunk.
 func (h *history) add(seq uint64, c media.Content) second {
 	s := second{Content: c, settings: h.last.settings, keyframe: h.last.keyframe, continues: h.continuedBy(seq, c)}
+	sound := slices.Concat(h.last.soundBefore, h.last.Audio)
+	sound = sound[max(0, len(sound)-2*soundOverlap):]
 	if s.continues {
 		// Another origin has the same pictures on a timeline of its own.
 		var shift media.Ticks
 		if seq != h.seq+1 {
 			shift = s.start() - h.last.start() - h.last.length()
 		}
-		sound := slices.Concat(h.last.soundBefore, h.last.Audio)
-		s.soundBefore = media.Shifted(sound[max(0, len(sound)-2*soundOverlap):], shift)
-		s.pictures = media.Shifted(h.last.pictures, shift)
+		s.soundBefore, s.pictures = media.Shifted(sound, shift), media.Shifted(h.last.pictures, shift)
+	} else if seq == h.seq+1 && c.Settings != nil && c.Settings.Audio == s.settings.Audio && runsInto(sound, c.Audio) {
+		s.soundBefore = sound // only the picture begins anew
 	}
 	if c.Settings != nil {
 		s.settings, s.keyframe = *c.Settings, c.Video[0]
@@ -100,6 +102,15 @@ func (h *history) continuedBy(seq uint64, c media.Content) bool {
 		return step > 0 && step < media.MaxSpan
 	}
 	return c.Follows != 0 && c.Follows == h.lineage
+}
+
+// runsInto reports whether sound goes on with no frame missing.
+func runsInto(before, after []media.Frame) bool {
+	if len(before) == 0 || len(after) == 0 {
+		return false
+	}
+	last := before[len(before)-1]
+	return after[0].DTS > last.DTS && after[0].DTS < last.DTS+last.Length*3/2
 }
 
 func bytesIn(frames []media.Frame) (size int) {

@@ -13,6 +13,10 @@ import (
 // in that to be shown without ffmpeg, and it reaches a viewer on the slowest line this much late.
 const MaxBurst = 4 * time.Second
 
+// longestShare is the most of its own length that a chunk may spend on top of MaxBurst. A long exposure is sent all at once,
+// and viewers give up on a chunk that takes 8 s to come.
+const longestShare = 2 * time.Second
+
 var errOverRate = errors.New("ffmpeg does not keep to the rate")
 
 // budget holds the chunks to the rate, by the programme's own time. What a chunk leaves unused is not saved.
@@ -27,7 +31,7 @@ func (b budget) debtAfter(size int, length media.Ticks) int {
 }
 
 func (b budget) allows(size int, length media.Ticks) bool {
-	return b.debtAfter(size, length) <= b.rate.Bytes(MaxBurst)
+	return b.debtAfter(size, length) <= b.rate.Bytes(MaxBurst) && size <= b.rate.Bytes(MaxBurst+longestShare)
 }
 
 // output makes one stream of what ffmpeg has encoded and what has to be thinned.

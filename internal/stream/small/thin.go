@@ -57,8 +57,12 @@ func (t *thinner) choices(s second, b budget) iter.Seq[media.Content] {
 		sound, standing := t.sound(s, b), *t
 		if s.Settings != nil && (b.debt <= b.rate.Bytes(nearlyPaid) || t.method == "") {
 			t.method, t.still, t.unfit = Thinned, still, 0
-			if canShow && !yield(t.content(s, s.Settings, s.keyframe.Data, sound)) {
-				return
+			if canShow {
+				fresh := t.content(s, s.Settings, s.keyframe.Data, sound)
+				// Only a long exposure has so much sound that it must give way to the picture.
+				if !yield(fresh) || s.length().Duration() > longestShare && !yield(media.Content{Settings: s.Settings, Video: fresh.Video}) {
+					return
+				}
 			}
 			t.unfit = standing.unfit + 1
 		}
