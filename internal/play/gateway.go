@@ -92,7 +92,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			g.add(&next, e.chunk)
 		}
 		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
-		next.catchingUp = (next.catchingUp || cameIn) && !next.listsAll()
+		next.catchingUp = (next.catchingUp || cameIn) && !(next.listsAll() && time.Since(next.added) < currentFor)
 		g.current.Store(&next)
 		close(old.replaced)
 	}
@@ -195,11 +195,12 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, whyEmpty(v.problem, v.state))
 		return
 	}
-	if reason := v.whyRefused(g.isCurrent()); reason != "" {
-		if !g.showHasStopped() && !(v.state == playout.Behind && g.isCurrent()) {
-			unavailable(w, reason)
-			return
-		}
+	reason := v.whyRefused(g.isCurrent())
+	if reason != "" && v.state != playout.SourceIdle && !g.showHasStopped() && !(v.state == playout.Behind && g.isCurrent()) {
+		unavailable(w, reason)
+		return
+	}
+	if reason != "" || v.state == playout.SourceIdle {
 		select {
 		case <-v.replaced:
 		case <-time.After(stoppedWait):

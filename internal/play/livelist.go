@@ -14,8 +14,9 @@ const (
 	liveTarget = 2 * time.Second
 	// holdBack is the least that RFC 8216 allows for a playlist's length, and from its start point to its end.
 	holdBack = 3 * liveTarget
-	// playlistLength is the fewest segments that Apple's authoring rules allow. VLC starts further behind on more.
-	playlistLength = 6
+	// playlistLength is the fewest segments of 1 s on which VLC plays smoothly. With six it runs dry at each reload
+	// and shows grey, and with more it starts further behind.
+	playlistLength = 7
 	// longestPlaylist reaches from holdBack to a keyframe even at OBS's default of one in 8.3 s.
 	longestPlaylist = holdBack + 9*time.Second
 	// keptFiles is how long a file stays: while it is listed, and then for its own length and the playlist's.

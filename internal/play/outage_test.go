@@ -10,6 +10,9 @@ import (
 	"umbra/internal/stream/playout"
 )
 
+// readBack is how many segments of 1 s a player reads back.
+const readBack = 6
+
 // withGateway runs a test with a gateway that has been told that it is live. status asks for the playlist.
 func withGateway(t *testing.T, test func(h *Hub, g *Gateway, status func() int)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -24,9 +27,9 @@ func withGateway(t *testing.T, test func(h *Hub, g *Gateway, status func() int))
 func TestAGatewayThatJoinsPartWayRefusesUntilItListsAsMuchAsOthers(t *testing.T) {
 	data := second(t, 1, true)
 	withGateway(t, func(h *Hub, _ *Gateway, status func() int) {
-		for n := 1; n <= playlistLength; n++ {
+		for n := 1; n <= readBack; n++ {
 			h.Chunk(chunkOf(uint64(100+n), data))
-			if got := status(); (got == http.StatusOK) != (n == playlistLength) {
+			if got := status(); (got == http.StatusOK) != (n == readBack) {
 				t.Errorf("with %d segments it answers %d", n, got)
 			}
 		}
@@ -80,4 +83,38 @@ func TestAListedSegmentStaysThoughNobodyAsksMeanwhile(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAGatewayThatReturnsBetweenKeyframesRefusesUntilItHasCaughtUp(t *testing.T) {
+	key, other := second(t, 1, true), second(t, 1, false)
+	withGateway(t, func(h *Hub, _ *Gateway, status func() int) {
+		for n := range uint64(10) {
+			h.Chunk(chunkOf(100+n, key))
+		}
+		h.State(playout.Behind)
+		time.Sleep(15 * time.Second)
+		h.Chunk(chunkOf(125, other))
+		h.State(playout.Live)
+		for n := range uint64(readBack + 1) {
+			if got := status(); (got == http.StatusOK) != (n == readBack) {
+				t.Errorf("with %d new segments it answers %d", n, got)
+			}
+			h.Chunk(chunkOf(126+n, key))
+		}
+	})
+}
+
+// ffmpeg and mpv give up after 100 reloads with nothing new.
+func TestAGatewayAnswersSlowlyWhileTheEncoderIsAway(t *testing.T) {
+	data := second(t, 1, true)
+	withGateway(t, func(h *Hub, _ *Gateway, status func() int) {
+		for n := range uint64(10) {
+			h.Chunk(chunkOf(100+n, data))
+		}
+		h.State(playout.SourceIdle)
+		time.Sleep(10 * time.Second)
+		if began := time.Now(); status() != http.StatusOK || time.Since(began) < outageWait {
+			t.Errorf("it answers %d after %v", status(), time.Since(began))
+		}
+	})
 }

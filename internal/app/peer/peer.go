@@ -75,7 +75,7 @@ type Filter interface {
 
 // Peer is safe for concurrent use.
 type Peer struct {
-	sink       playout.Sink
+	sinks      []playout.Sink
 	socket     *socket.Socket
 	carriers   carriers // they wrap the socket
 	alarm      *alarm
@@ -132,7 +132,7 @@ func New(cfg Config) (*Peer, error) {
 		rand.Read(c.Seed[:])
 	}
 	p.now = p.clock.Peek()
-	p.sink = cfg.Sink
+	p.sinks = []playout.Sink{cfg.Sink, cfg.SmallSink, cfg.WholeSmall}
 	var e tree.Env = env{p.endpoint, cfg.Sink}
 	if cfg.Origin != nil {
 		complete(&cfg.Origin.Config)

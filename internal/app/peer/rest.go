@@ -24,9 +24,11 @@ func (p *Peer) Rest(rest bool) {
 		case rest:
 			p.resting = true
 			node.Quit(now)
-			// A node that has left reports nothing more, so its last word would stand for ever.
-			if node.Done() && node.Status(now).State != playout.Ended {
-				p.sink.State(playout.Behind)
+			// A node that has left reports nothing more, so its last word would stand for ever. That includes "ended", since the show may be reopened.
+			for _, sink := range p.sinks {
+				if sink != nil && node.Done() {
+					sink.State(playout.Behind)
+				}
 			}
 		case p.resting && node.Done():
 			p.viewer.Played, p.resting = node.(*pictures.Viewer).Played(), false
