@@ -66,7 +66,7 @@ func TestABroadcastGoesOnWhenItsKeyIsPutBack(t *testing.T) {
 	t.Parallel()
 	origin, in := stoppedOrigin(t, t.TempDir())
 	key := textOf(t, in("origin.key"))
-	must(t, os.WriteFile(in("archive/only-here"), nil, 0o600))
+	must(t, os.WriteFile(in("archive/stations-checked"), nil, 0o600)) // one of umbra's names, which no start writes or removes
 	for _, cutShort := range []bool{false, true} {
 		must(t, os.Remove(in("origin.key")))
 		stoppedOrigin(t, in("."))
@@ -76,7 +76,7 @@ func TestABroadcastGoesOnWhenItsKeyIsPutBack(t *testing.T) {
 		must(t, os.WriteFile(in("origin.key"), []byte(key), 0o600))
 		again := origin.restart()
 		again.stop()
-		if _, err := os.Stat(in("archive/only-here")); err != nil || again.Token != origin.Token {
+		if _, err := os.Stat(in("archive/stations-checked")); err != nil || again.Token != origin.Token {
 			t.Errorf("it has another token, or lacks its archive: %v", err)
 		}
 	}

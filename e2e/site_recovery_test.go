@@ -249,13 +249,8 @@ func TestAPageThatHasPlayedTurnsToTheGatewayWhenItIsCutOff(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
 	publishClock(t, origin.RTMPURL)
-	p := openBrowser(t)
-	p.prepare(`const connect = RTCPeerConnection.prototype.setRemoteDescription;
-		window.connections = [];
-		RTCPeerConnection.prototype.setRemoteDescription = async function (sdp) { connections.push(this); if (!window.blocked) return connect.call(this, sdp) }`)
-	p.visit(serve(t, gatewaySite(t, origin.Link)))
-	p.waitFresh("the start")
-	eval[bool](p, "(connections.forEach((c) => c.close()), window.blocked = true)")
+	p, block := openBlockable(t, origin)
+	block()
 	p.waitGatewayPicture("the network's closing")
 	eval[bool](p, "window.blocked = false")
 	p.waitFresh("the network's opening")

@@ -12,11 +12,25 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` published a sender's log with the stream key](add-publishes-senders-log.md)
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
+- [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
+- [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
+- [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
+- [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)
+- [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
+- [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)
+- [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)
+- [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
+- [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
+- [A note to turn the picture squeezed the small one](small-picture-turned.md)
+- [Channels of opposite signs silenced the small picture](small-sound-cancels.md)
+- [New headers at each keyframe chopped the small picture's sound](small-sound-chopped.md)
 - [Ctrl-C at a sender dropped the frames that SRT held](srt-ctrl-c-drops-frames.md)
 - [SRT's latency moved each end and reopening](srt-latency-publishes-off-air.md)
 - [A file with another second's bytes was archived as its own](stale-tape-file.md)
 - [One unreadable note kept a sender from starting](unreadable-note-stops-sender.md)
 - [A drop lost frames of a camera with over 255 a second](very-fast-camera-loses-frames.md)
+- [VLC turned grey every few seconds on HLS](vlc-grey-on-hls.md)
+- [Chromium squeezed a picture whose pixels are not square](wide-pixels-squeezed.md)
 - [A ZIP file of small frames cost keepers many times its size](zip-fetches-pieces-again.md)
 - [`verify` called a damaged file superseded](damage-called-superseded.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)

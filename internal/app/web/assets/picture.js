@@ -130,6 +130,10 @@ export class Picture extends Screen {
     return this.#hls?.latestLevelDetails?.fragments.at(-1)?.programDateTime ?? NaN;
   }
 
+  get stillMs() {
+    return this.#timeline.stillAt(this.video.currentTime);
+  }
+
   get playheadMs() {
     if (this.#hls) {
       // hls.js dates a segment's earliest track. With long exposures that is the sound, which belongs to the picture before.

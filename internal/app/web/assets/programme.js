@@ -6,16 +6,22 @@ import { utc } from "./format.js";
 /** The name of the telescope changes when the picture does, which is this much after its first frame was made, at most. */
 const NOTES_TRAIL_MS = 1000;
 
+/** An announcement goes when the page has been out of touch for this long, since the operator may have replaced it. */
+const OUT_OF_TOUCH_S = 3;
+
 /** @type {Programme} */
 let programme = {};
 /** The origin's clock minus this page's. */
 let clockOffsetMs = NaN;
 let [shownTelescope, cutAtMs] = ["", 0];
+let inTouchAtMs = -Infinity;
 
 const originMs = () => performance.now() + clockOffsetMs;
 
-/** @param {Pick<Status, "origin_time_ms" | "programme">} status */
+/** @param {Pick<Status, "origin_time_ms" | "programme"> & Partial<Status>} status */
 export function followProgramme(status) {
+  const fed = status.parent || status.state === "live" || status.state === "source-idle";
+  if (fed || status.state !== "resting" && (status.unanswered_s ?? Infinity) < OUT_OF_TOUCH_S) inTouchAtMs = performance.now();
   clockOffsetMs = (status.origin_time_ms ?? NaN) - performance.now();
   if (status.programme?.telescope !== programme.telescope) cutAtMs = originMs() - NOTES_TRAIL_MS;
   programme = status.programme ?? {};
@@ -38,7 +44,8 @@ function timeLeft(ms) {
 export function showProgramme(pictureMs, replayAt, waitingForSource) {
   const { title = "", telescope = "", starts_ms: startsMs = 0, announcement, markers = [] } = programme;
   if (!(pictureMs < cutAtMs)) shownTelescope = telescope;
-  const announced = announcement && originMs() < announcement.until_ms ? announcement.text : "";
+  const inTouch = performance.now() - inTouchAtMs < OUT_OF_TOUCH_S * 1000;
+  const announced = inTouch && announcement && originMs() < announcement.until_ms ? announcement.text : "";
   const counting = originMs() < startsMs;
   const countdown = counting ? `Starts in ${timeLeft(startsMs - originMs())}` : "";
   write({

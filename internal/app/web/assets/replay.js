@@ -299,7 +299,7 @@ async function showChapters() {
     .concat(status?.programme?.markers?.filter(({ name }) => !archived.has(momentKey(name))) ?? [])
     .sort((a, b) => a.time_ms - b.time_ms);
   fill("chapters", chapterLinks(markers, (timeMs) => `#at=${timeMs}`));
-  show({ "to-live": status?.state === "live" && !!status.player });
+  show({ "to-live": !!status?.player && [status.state, status.showing?.state].includes("live") });
   setTimeout(showChapters, CHAPTERS_MS);
 }
 

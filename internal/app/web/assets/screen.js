@@ -116,7 +116,17 @@ export class Screen {
     return this.playheadMs - Math.max(0, frozenS) * 1000;
   }
 
-  /** How old the frame last on the screen is, in seconds; NaN before the first. */
+  /** When the picture that the video only repeats just now left the source; NaN if it repeats none. */
+  get stillMs() {
+    return NaN;
+  }
+
+  /** How old the picture on the screen is, in seconds. One that is repeated keeps its own date. */
+  get ageS() {
+    return this.lagS + Math.max(0, this.#shownTimeMs - this.stillMs || 0) / 1000;
+  }
+
+  /** How far the frame last on the screen is behind live, in seconds; NaN before the first. */
   get lagS() {
     this.#shownTimeMs = this.sourceTimeMs || this.#shownTimeMs;
     return (performance.now() + this.#clockOffsetMs - this.#shownTimeMs) / 1000;

@@ -66,13 +66,28 @@ function closeHole(view, offsetS, holeS) {
   return sooner / TICKS;
 }
 
+/**
+ * Reports whether umbra has made a picture that only repeats the one before. Such a picture begins with a PPS of its own, which has the number 254.
+ * @param {DataView} view
+ * @param {{start: number, size: number, keyframe: boolean}} picture
+ */
+function isRepeat(view, { start, size, keyframe }) {
+  const LENGTH_BYTES = 4, PPS_254 = 0x4801fe >>> 1;
+  return !keyframe && size >= 2 * LENGTH_BYTES && view.getUint32(start + LENGTH_BYTES) >>> 9 === PPS_254;
+}
+
 /** Where the segments that a video has been given lie in it. */
 export class Timeline {
-  /** Each segment's pictures, and its keyframe. @type {{startS: number, endS: number, keyframe: boolean, timeMs: number}[]} */
+  /**
+   * Each segment's pictures, and its keyframe. Where those repeat one picture, stillMs is when that left the source.
+   * @type {{startS: number, endS: number, keyframe: boolean, timeMs: number, stillMs?: number}[]}
+   */
   #places = [];
   /** Whether the video has been given a keyframe. */
   begun = false;
   #keyframeDelayS = 0;
+  /** When the last picture that is no repeat left the source. */
+  #newestMs = NaN;
 
   /**
    * Takes a segment just before it goes to the video, and closes a hole at a break.
@@ -92,8 +107,11 @@ export class Timeline {
     const endsBefore = this.#places.filter(({ startS }) => startS < firstS).map((place) => place.endS);
     const holeS = firstS - Math.max(...endsBefore);
     const soonerS = pictures[0].keyframe && holeS < pictures[0].delayS + OVERRUN_S ? closeHole(view, offsetS, holeS) : 0;
-    this.#places.push({ startS: firstS - soonerS, endS, keyframe: false, timeMs });
-    if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS - soonerS, endS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000 });
+    const newest = pictures.findLast((picture) => !isRepeat(view, picture));
+    if (newest) this.#newestMs = timeMs + (newest.timeS - pictures[0].timeS) * 1000;
+    const stillMs = newest === pictures.at(-1) ? undefined : this.#newestMs;
+    this.#places.push({ startS: firstS - soonerS, endS, keyframe: false, timeMs, stillMs });
+    if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS - soonerS, endS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000, stillMs });
     this.#places.sort((a, b) => a.startS - b.startS);
   }
 
@@ -106,6 +124,11 @@ export class Timeline {
     const held = this.#places.filter(({ startS }) => startS >= fromS - MARGIN_S);
     const place = held.findLast(({ startS }) => startS <= positionS) ?? held[0];
     return place ? place.timeMs + Math.max(0, positionS - place.startS) * 1000 : NaN;
+  }
+
+  /** When the picture that is repeated at a position left the source, in Unix ms; NaN if none is. @param {number} positionS */
+  stillAt(positionS) {
+    return this.#places.findLast(({ startS }) => startS <= positionS)?.stillMs ?? NaN;
   }
 
   /**

@@ -60,7 +60,7 @@ function showStage({ picture, describe, keepers }) {
   write({
     "curtain-title": words.title ?? "",
     "curtain-detail": words.detail ?? "",
-    "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
+    "lag": running && picture.ageS > 0 ? `${seconds(picture.ageS)} from the source` : "",
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
   caption([translate(words.title ?? ""), translate(words.detail ?? ""), programme.spoken].filter(Boolean).join("\n"));

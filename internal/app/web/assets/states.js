@@ -64,7 +64,7 @@ export function withCountdown(words, status, countdown) {
  * Chooses what the player says. "Live" takes both umbra's word and the picture's:
  * a chunk that arrived on time counts for nothing while the screen shows an old frame.
  * @param {Status | null} status
- * @param {{decodable: boolean, showing: boolean, paused: boolean, ranOut: boolean, lagS: number}} picture
+ * @param {{decodable: boolean, showing: boolean, paused: boolean, ranOut: boolean, ageS: number}} picture
  * @param {{recentGap: boolean, blankS: number}} history blankS is how long the stream has been live with no picture
  * @returns {Words}
  */
@@ -75,8 +75,8 @@ export function describe(status, picture, { recentGap, blankS }) {
   if (!picture.decodable && !picture.showing) return WORDS.undecodable;
   if (status.state !== "live") return describeWait(status);
   if (picture.paused) return WORDS.paused;
-  if (picture.lagS > BEHIND_S) return describeBehind(status);
-  if (!picture.showing || Number.isNaN(picture.lagS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
+  if (picture.ageS > BEHIND_S) return describeBehind(status);
+  if (!picture.showing || Number.isNaN(picture.ageS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
   if (picture.ranOut) return WORDS.starting; // it is on air again, and the last picture still stands
   return recentGap ? WORDS.gap : WORDS.live;
 }

@@ -65,6 +65,10 @@ export class FedPicture extends Screen {
     return this.#source?.timeAt(this.video.currentTime) ?? NaN;
   }
 
+  get stillMs() {
+    return this.#source?.stillAt(this.video.currentTime) ?? NaN;
+  }
+
   #steer() {
     const { video } = this;
     const end = bufferedEnd(video);

@@ -159,7 +159,9 @@ function follow(status) {
     view.keepers = remembered.length;
   }
   const smallComes = status.showing?.picture === "small" && ["live", "source-idle"].includes(status.state);
-  const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && !smallComes && status.state !== "ended";
+  const unheard = status.unanswered_s > UNANSWERED_S && !status.parent && !smallComes;
+  // After an end the origin is usually off. Only a gateway that gets new video shows that the show has been reopened.
+  const cutOff = unheard && (status.state !== "ended" || Boolean(broadcast.gateway && gatewayHasMore()));
   explain(cutOff);
   const starved = isStarved(status);
   const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
@@ -168,7 +170,7 @@ function follow(status) {
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
   if (cutOff && broadcast.gateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
   if (starved && broadcast.gateway && gatewayHasMore()) return useGateway(whyStarved);
-  if (!cutOff && !starved) probe = undefined;
+  if (!unheard && !starved) probe = undefined;
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
   Object.assign(view, { picture, describe: describeInTime });

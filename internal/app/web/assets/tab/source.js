@@ -87,6 +87,11 @@ export class VideoSource {
     return segment ? segment.timeMs + (positionS - segment.startS) * 1000 : NaN;
   }
 
+  /** @param {number} positionS */
+  stillAt(positionS) {
+    return this.#timeline.stillAt(positionS);
+  }
+
   #next() {
     const source = this.#source;
     if (!this.#opened || source.readyState === "closed" || this.#buffer?.updating) return;

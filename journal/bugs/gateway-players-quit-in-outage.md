@@ -1,0 +1,13 @@
+# A gateway's players quit after the encoder had been away for two minutes
+
+**Found by** an outside test of gateways and players.
+
+**How it showed.** ffmpeg and mpv exited with 0, as if the show had ended.
+
+**Cause.** The gateway answered at once while the source was idle, so they used up their 100 reloads.
+
+**Fix.** It gives the slow answer that it already gave while the origin is away.
+
+**Test.** TestAGatewayAnswersSlowlyWhileTheEncoderIsAway
+
+**Cost.** None. Their reloads still run out in a much longer outage. A viewer holds such a player with a playlist that never ends, which a cache in front of a gateway would not pass on.
