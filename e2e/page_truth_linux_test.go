@@ -88,5 +88,5 @@ func TestTheReplayTellsAViewerWhoSavesDataWhatItCostsAndLeadsBack(t *testing.T) 
 	if text := eval[string](live, "document.body.innerText"); !strings.Contains(text, "full picture") {
 		silent = errors.New("the page does not say that the replay is of the full picture")
 	}
-	knownbug.Open(t, `With "Save data" on, the replay plays the full picture, and does not say so.`, silent)
+	knownbug.Open(t, "For a viewer who saves data, the replay plays the full picture, and does not say so.", silent)
 }
