@@ -92,6 +92,11 @@ func (c curator) pick(ctx context.Context) (listed, withdrawn []catalogue.Item, 
 		if unknown := filter.Unmatched(matched); len(unknown) > 0 {
 			return nil, nil, fmt.Errorf("%s: %w", unknown[0], found.Coverage.NoSuch("item"))
 		}
+		if c.Publish != nil {
+			if found.Items, err = client.OnlyOnAir(ctx, c.fetcher.Index, found.Items, filter.Wanted); err != nil {
+				return nil, nil, fmt.Errorf("nothing was published: %w", err)
+			}
+		}
 		listed, withdrawn = append(listed, found.Items...), append(withdrawn, found.Withdrawn...)
 	}
 	return catalogue.Order(listed), catalogue.Order(withdrawn), nil

@@ -2,16 +2,22 @@ package archive_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/edition"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
+	"umbra/internal/tree/decision"
 )
 
 func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
@@ -148,4 +154,32 @@ func expectSetAside(t *testing.T, assumed bool) {
 		kept, _ := os.ReadFile(filepath.Join(s.origin.cfg.Dir, "archive", "maybe-on-air", catalogue.ChunkName(7, 1)))
 		return bytes.Equal(kept, data) && s.origin.origin.Status().Origin.ChunksWaiting == 0
 	})
+}
+
+func TestAnEditionOfTheStreamsFolderHasNothingFromOffAir(t *testing.T) {
+	s := newSwarm(t, 3)
+	origin := s.origin.origin
+	for seq := range uint64(3) {
+		origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1 + seq, Time: unit.Instant(1e18 + seq*1e9), Flags: chunk.Unseen}, [][]byte{noise(1000)}))
+		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, 1+seq))
+	}
+	end, err := catalogue.SettingOf(decision.Set{}.WithEndOn(7, 1e18+2e9, true).Get(decision.End)).Decision()
+	must(t, err)
+	must(t, origin.Record(end))
+	s.await("the end is in the log", func() bool { return !origin.Recording() })
+	var files int64
+	publish := func(item string) error {
+		job := archive.Curation{Publish: &edition.About{Title: "Corona", Authors: []string{"East"}, Licence: "CC0"}, Filters: []catalogue.Filter{{Wanted: []string{item}}}}
+		return archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(e station.AddEvent) {
+			if e.Event == "published" {
+				files = *e.Files
+			}
+		})
+	}
+	if err := publish(catalogue.Stream); err != nil || files != 2 {
+		t.Errorf("the edition has %d chunks (%v)", files, err)
+	}
+	if err := publish(catalogue.Stream + "/" + catalogue.ChunkName(7, 3)); !strings.Contains(fmt.Sprint(err), "off air") {
+		t.Errorf("naming the chunk from off air gives %v", err)
+	}
 }
