@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 )
 
@@ -65,6 +66,30 @@ func TestAFileThatIsSentAtOnceIsNotCalledLiveAndAStopCountsItsRest(t *testing.T)
 	lost, unknown := origin.restart().losses()
 	if counted, _ := lost.(float64); counted < seconds-60 || int(counted)+len(played()) > seconds+1 || unknown != 0. {
 		t.Errorf("%d of %d s were played, %v count as lost, and %v times as unknown", len(played()), seconds, lost, unknown)
+	}
+	files, _ := filepath.Glob(filepath.Join(origin.data, "archive", "maybe-on-air", "*"))
+	pictures := 0
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		must(t, err)
+		pictures += len(media.EachPicture(data))
+	}
+	if counted, _ := lost.(float64); pictures < 5*(int(counted)-2) {
+		t.Errorf("only %d pictures of those %v s are set aside", pictures, lost)
+	}
+}
+
+func TestACrashAfterTheEndDoesNotHideTheVideoThatWaited(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, origin.Link)
+	mediatest.FFmpeg(t, nil, "-f lavfi -i color=s=32x32:r=5 -c:v libx264 -g 5 -pix_fmt yuv420p -t 600 -f flv "+origin.RTMPURL)
+	played := arrivals(t, viewer)
+	eventually(t, "8 chunks", func() bool { return len(played()) >= 8 })
+	origin.control("end", "", 204)
+	origin.kill()
+	if _, unknown := origin.restart().losses(); unknown != 1. {
+		t.Errorf("%v times count as unknown", unknown)
 	}
 }
 

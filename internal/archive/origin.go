@@ -111,6 +111,15 @@ func (o *Origin) Chunk(c *chunk.Chunk) { o.feed.Chunk(c) }
 // Unshown takes a chunk that no keeper gets from the tree. It never blocks.
 func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 
+// Follow takes each chunk of the other origin, while this one stands by. It never blocks.
+func (o *Origin) Follow(c *chunk.Chunk) { o.feed.Follow(c) }
+
+// SetAside keeps video for the operator that is neither shown nor archived. It never blocks.
+func (o *Origin) SetAside(data []byte) { o.feed.SetAside(data) }
+
+// Flush writes what has been set aside since Run returned, if the disk takes it.
+func (o *Origin) Flush() { o.feed.Close() }
+
 // Played takes the verified header of the newest slice of an earlier run that a viewer has. It never blocks.
 func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }
 

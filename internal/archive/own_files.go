@@ -29,6 +29,7 @@ var ownFileName = fileNames(`broadcast|roster|checkpoints|desk\.json|seal\.lock|
 var ownFolders = map[string]*regexp.Regexp{
 	"catalogue":      fileNames(`[0-9a-f]{16}\.log`),
 	"editions":       fileNames(idName),
+	"followed":       fileNames(chunkFileName),
 	"halves":         fileNames(idName + `-` + idName + `-\d+-\d+`),
 	"incoming":       fileNames(idName),
 	"maybe-on-air":   fileNames(chunkFileName),

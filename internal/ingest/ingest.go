@@ -76,6 +76,8 @@ type Config struct {
 	Key string
 	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows. It may wait, and is asked before the key is compared.
 	Bars func(from string) bool
+	// CutOff, if set, takes chunks of the video that was still waiting when an encoder was hung up on. It must not block.
+	CutOff func(chunk []byte)
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
 	Rate   func() unit.Rate
 	Health *health.Set
@@ -98,7 +100,7 @@ type Ingest struct {
 func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
-	sw.health, sw.log = cfg.Health, cfg.Log
+	sw.health, sw.log, sw.cutOff = cfg.Health, cfg.Log, cfg.CutOff
 	recorder, records := cfg.Sink.(Recorder)
 	sw.cutter = cutter{sink: cfg.Sink, atOnce: records, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.bars = cfg.Bars

@@ -23,18 +23,49 @@ func (in *Ingest) Unmeasured() int { return int(in.switcher.unmeasured.Load()) }
 func (s *session) delivers() bool { return s.bytes.started() && !s.recording }
 
 // cutOff takes a picture that came before the origin hung up on its encoder. The session goes on through
-// what is left, to measure it. The caller holds in.mu.
-func (s *session) cutOff(dts media.Ticks, why error) error {
+// what is left, to measure and keep it. The caller holds in.mu.
+func (s *session) cutOff(f media.Frame, why error) error {
 	if !s.delivers() {
 		return why
 	}
-	if step := dts - s.lastDTS; step > 0 && step <= maxExposure {
+	step := f.DTS - s.lastDTS
+	continues := step > 0 && step <= maxExposure
+	if continues {
 		s.unaired += step
 	}
-	s.lastDTS = dts
+	s.keepLeftover(f, step, continues)
+	s.lastDTS = f.DTS
 	s.cancel()
 	return nil
 }
+
+// keepLeftover passes such a picture on to Config.CutOff. The caller holds in.mu.
+func (s *session) keepLeftover(f media.Frame, step media.Ticks, continues bool) {
+	keep := s.in.switcher.cutOff
+	if keep == nil {
+		return
+	}
+	if s.leftover == nil {
+		sink := new(collector)
+		s.leftover = &cutter{sink: sink, closed: func(chunkFacts) {
+			if s.unaired >= leastCutOff {
+				keep(sink.data)
+				sink.data = nil
+			}
+		}}
+	}
+	sound := s.takeSound(f.DTS, step)
+	f.DTS = max(f.DTS+s.shift, s.leftover.lastDTS+1)
+	s.leftover.picture(shot{frame: f, sound: sound, init: s.init, isBreak: f.IDR && !continues})
+}
+
+// collector is a Sink that only gathers the bytes.
+type collector struct {
+	noSink
+	data []byte
+}
+
+func (c *collector) Write(p []byte) { c.data = append(c.data, p...) }
 
 // mayHoldMore reports whether the encoder's side of the connection may have video that has not come. The caller holds in.mu.
 func (s *session) mayHoldMore() bool {
@@ -45,6 +76,9 @@ func (s *session) mayHoldMore() bool {
 
 // countLosses takes the error that ended the session's input. The caller holds in.mu.
 func (s *session) countLosses(err error) {
+	if s.leftover != nil {
+		s.leftover.close()
+	}
 	sw := s.in.switcher
 	if !s.delivers() || !s.turn.inLine || sw.onAir.Load() != s.in && (!s.wasOnAir || s.unaired < leastCutOff) {
 		return

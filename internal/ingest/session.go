@@ -63,6 +63,7 @@ type session struct {
 	// unaired is how much video was left when the origin hung up, and wasOnAir says that the last picture before it was on air.
 	unaired  media.Ticks
 	wasOnAir bool
+	leftover *cutter // makes chunks of that video
 	// repeatsHeaders says that each keyframe brings its headers again, so that damaged ones are soon replaced.
 	repeatsHeaders bool
 	refused        refusedHeaders
@@ -239,9 +240,9 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	defer in.mu.Unlock()
 	if s.replaced || in.removed.Load() || s.keyReplaced() {
 		s.replaced = true
-		return s.cutOff(f.DTS, ErrReplaced)
+		return s.cutOff(f, ErrReplaced)
 	} else if err := s.ctx.Err(); err != nil {
-		return s.cutOff(f.DTS, err)
+		return s.cutOff(f, err)
 	}
 	now := s.takenAt(early)
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))

@@ -36,6 +36,7 @@ func (s shot) opens() bool { return s.frame.IDR && (s.second.id.IsZero() || s.se
 type switcher struct {
 	health     *health.Set
 	log        *slog.Logger
+	cutOff     func([]byte) // Config.CutOff
 	chunks     atomic.Uint64
 	lost       atomic.Int64 // in media.Ticks
 	unmeasured atomic.Int64

@@ -156,4 +156,8 @@ type OriginConfig struct {
 	Unshown func(*chunk.Chunk)
 	// Dropped, if set, takes the number of each chunk that is over the budget, or zero if it had none yet. It must not block.
 	Dropped func(seq uint64)
+	// MayLackRate, if set, reports whether the operator may have raised the rate unheard. A chunk over the budget then goes to Unshown, not to Dropped.
+	MayLackRate func() bool
+	// SetAside, if set, takes the bytes of each chunk that may be from on air, and that goes neither to viewers nor to Unshown. It must not block.
+	SetAside func(data []byte)
 }

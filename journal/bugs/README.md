@@ -24,6 +24,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A note to turn the picture squeezed the small one](small-picture-turned.md)
 - [Channels of opposite signs silenced the small picture](small-sound-cancels.md)
 - [New headers at each keyframe chopped the small picture's sound](small-sound-chopped.md)
+- [Played seconds died with the first origin's disk, though the backup had had them](backup-keeps-no-played-seconds.md)
+- [A sender exited with 0 on dates from a clock that it had never met](clock-set-and-set-back.md)
+- [A crash after the end hid the video that had waited](crash-after-end-hides-lost-video.md)
+- [An edition took chunks from off air](edition-has-off-air-chunks.md)
+- [A backup that had missed a raise of the rate deleted the seconds over it](missed-raise-drops-the-show.md)
 - [Ctrl-C at a sender dropped the frames that SRT held](srt-ctrl-c-drops-frames.md)
 - [SRT's latency moved each end and reopening](srt-latency-publishes-off-air.md)
 - [A file with another second's bytes was archived as its own](stale-tape-file.md)
@@ -31,6 +36,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A drop lost frames of a camera with over 255 a second](very-fast-camera-loses-frames.md)
 - [VLC turned grey every few seconds on HLS](vlc-grey-on-hls.md)
 - [Chromium squeezed a picture whose pixels are not square](wide-pixels-squeezed.md)
+- [An origin threw away video from on air that it could not show](waiting-video-is-thrown-away.md)
 - [A ZIP file of small frames cost keepers many times its size](zip-fetches-pieces-again.md)
 - [`verify` called a damaged file superseded](damage-called-superseded.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)

@@ -19,7 +19,9 @@ type accounts struct {
 	// settled is the highest chunk number of the runs that the disk has an account of. It is zero once the time before this run counts as unknown.
 	settled uint64
 	// onAir says that the encoders' video was the show's at the last look, so that their losses are the archive's.
-	onAir   bool
+	onAir bool
+	// openAt is when the broadcast was last seen not to have ended.
+	openAt  time.Time
 	dropped int
 	waiting int // chunks that a stop would lose, since it is not yet known whether they were on air
 	// These are the ingest's counts at the last look.
@@ -32,7 +34,7 @@ type accounts struct {
 func (o *origin) openAccounts() *accounts {
 	last := o.record.current()
 	a := &accounts{origin: o, earlier: last.Losses, unknown: archive.Unknown{Own: last.UnknownLosses, Other: last.UnknownAtOther}, settled: last.Reserved}
-	if last.Unsettled && !last.Ended || o.recordLost && o.cfg.Backup == nil {
+	if last.Unsettled && (!last.Ended || last.Backlog) || o.recordLost && o.cfg.Backup == nil {
 		a.countEarlierAsUnknown()
 	}
 	o.record.update(func(s *recordState) { s.Unsettled, s.UnknownLosses = true, a.unknown.Own })
@@ -52,9 +54,20 @@ func (a *accounts) look(_ context.Context, p peer.Status) {
 	if a.settled != 0 && shown > a.settled && chunk.SameOrigin(shown, a.settled) { // the disk took no write during that run, or is a copy from before it
 		a.countEarlierAsUnknown()
 	}
-	a.onAir, a.dropped = !director.StandsBy(p) && !a.source.ended() && !a.source.posted.Load(), p.Origin.DroppedChunks
+	a.onAir, a.dropped = !director.StandsBy(p) && !a.source.ended() && !a.source.posted.Load(), int(a.record.current().Losses.Dropped-a.earlier.Dropped)
 	a.waiting = a.source.countLostAtEnd()
 	a.count()
+	a.noteBacklog()
+}
+
+// noteBacklog comes after count, so that the record has counted all of a backlog by the time that it says there is none.
+func (a *accounts) noteBacklog() {
+	if !a.source.ended() {
+		a.openAt = time.Now()
+	}
+	if backlog := a.source.hasBacklogFrom(a.openAt.Add(time.Second)); backlog != a.record.current().Backlog {
+		a.record.update(func(s *recordState) { s.Backlog = backlog })
+	}
 }
 
 func (a *accounts) count() {
@@ -76,6 +89,9 @@ func (a *accounts) count() {
 
 // close counts what the stop has cut off. It is called once the encoders and the archive have stopped.
 func (a *accounts) close() {
+	if a.ingest.Lost() > a.lost {
+		a.keep.Flush()
+	}
 	if a.source.ended() && a.ingest.Lost() > a.lost && a.ingest.Unmeasured() == a.unmeasured {
 		a.unknown.Own++ // video was still waiting, and some of it may have come before the end
 	}

@@ -1,11 +1,14 @@
 package origin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/slicer"
@@ -104,3 +107,17 @@ func (j *dropReporter) sent(now time.Time) (mean, peak unit.Rate, sending bool) 
 }
 
 func newest(sizes []int, count int) []int { return sizes[max(0, len(sizes)-count):] }
+
+// doubtRate returns tree.OriginConfig.MayLackRate. An origin may have missed a raise of the rate if another has run meanwhile, or if
+// its disk was lost. It knows once it has compared its log with a peer's.
+func (o *origin) doubtRate() func() bool {
+	var informed atomic.Bool
+	informed.Store(o.FreshKey || o.cfg.Backup == nil && len(o.Link.Origins) < 2 && !o.recordLost)
+	o.EachSecond(func(context.Context, peer.Status) {
+		if !informed.Load() {
+			log, _ := o.keep.DecisionLog()
+			informed.Store(log.Synced)
+		}
+	})
+	return func() bool { return !informed.Load() }
+}

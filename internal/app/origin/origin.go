@@ -204,11 +204,15 @@ func (o *origin) makeRoot() (err error) {
 			Span:       media.Span,
 			Unshown:    keep.Unshown,
 			Dropped:    o.record.drop,
-			Backup:     o.cfg.Backup != nil,
+			SetAside:   keep.SetAside,
+
+			MayLackRate: o.doubtRate(),
+			Backup:      o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, Counter: counts,
 			OnOthersChunk: func(c *chunk.Chunk) {
 				counts.follow(c)
+				keep.Follow(c)
 				o.small.Follow(c)
 			},
 			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,

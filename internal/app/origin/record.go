@@ -57,6 +57,8 @@ type recordState struct {
 	UnknownAtOther int64 `json:"unknown_at_other,omitzero"`
 	// Unsettled says that the last run has not counted its losses to the end, as it does when it is stopped.
 	Unsettled bool `json:"unsettled,omitzero"`
+	// Backlog says that video from on air was still waiting at the origin or on its way. After an end, that is counted only as it falls due.
+	Backlog bool `json:"backlog,omitzero"`
 	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
 	// SecretsHeld says that nobody has confirmed the token and the stream key since the origin started from a copy.

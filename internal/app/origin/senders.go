@@ -18,6 +18,7 @@ func (o *origin) sendersProtocol() *rpc.Guest {
 func (o *origin) takeSenders() error {
 	o.senders = receiver.New(receiver.Config{
 		Ingest: o.ingest, Archive: o.lateArchive(), Debts: o.keep, Rate: o.director.Rate, Log: o.Log,
+		Clocks: o.lastClocks,
 		Duty: func() (acting, ended bool, date unit.Instant) {
 			o.Peer.DoOrigin(func(node *failover.Broadcaster, local unit.Instant) {
 				acting, date = node.Acting() != nil, node.Date(local)
@@ -27,4 +28,15 @@ func (o *origin) takeSenders() error {
 	})
 	o.Go(o.senders.Run)
 	return nil
+}
+
+// lastClocks returns uplink.Pong.Clocks.
+func (o *origin) lastClocks() (clocks [2]uint64) {
+	o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { clocks[0] = node.ClockRun() })
+	for _, c := range o.record.current().Clocks {
+		if c.Run != clocks[0] {
+			clocks[1] = c.Run
+		}
+	}
+	return clocks
 }

@@ -35,8 +35,9 @@ type source struct {
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
 	drops  dropReporter
 	small  *shrinker.Shrinker
-	posted atomic.Bool  // the newest chunk came from a POST
-	lost   atomic.Int64 // the time.Duration of video that went missing on its way from the encoders, while it would have been on air
+	posted atomic.Bool             // the newest chunk came from a POST
+	lost   atomic.Int64            // the time.Duration of video that went missing on its way from the encoders, while it would have been on air
+	newest atomic.Pointer[arrival] // of the encoders' chunks
 
 	// Guarded by the peer's lock.
 	onAir   *feed
@@ -44,6 +45,15 @@ type source struct {
 	counted *slicer.Slicer // the one that acted when losses were last counted
 	late    int            // the slicer's count, when it was last looked at
 	heard   unit.Instant   // when onAir last wrote
+}
+
+// arrival is when a chunk began to go on, and the earliest time at which it can have been made.
+type arrival struct{ at, made time.Time }
+
+// hasBacklogFrom reports whether an encoder's video from before some time may have yet to go on.
+func (s *source) hasBacklogFrom(before time.Time) bool {
+	last := s.newest.Load()
+	return last != nil && time.Since(last.at) < quietFor && last.at.Sub(last.made) >= time.Second && last.made.Before(before)
 }
 
 // lostSeconds rounds up, so that the first loss shows.
@@ -81,6 +91,7 @@ func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disc
 
 // BeginChunk starts a chunk of an encoder.
 func (f *feed) BeginChunk(st ingest.Start) {
+	f.newest.Store(&arrival{time.Now(), st.Made.Add(-st.Held - st.Unread)})
 	f.begin(func(node *failover.Broadcaster, now unit.Instant) {
 		if st.Break {
 			node.Feed.Connected()

@@ -166,10 +166,10 @@ func (c *connection) ahead() time.Duration {
 // compareClocks tells the spool the broadcast's time.
 func (c *connection) compareClocks() {
 	c.mu.Lock()
-	best, lead := c.best, c.pong.Lead
+	best, lead, clocks := c.best, c.pong.Lead, c.pong.Clocks
 	c.mu.Unlock()
 	c.spool.Compare(spool.Comparison{
-		Ahead: best.ahead + lead, Margin: best.roundTrip / 2, Process: c.welcome.Process, Started: c.welcome.Pong.Asked.Add(-c.welcome.Running),
+		Ahead: best.ahead + lead, Margin: best.roundTrip / 2, Clocks: clocks, Process: c.welcome.Process, Started: c.welcome.Pong.Asked.Add(-c.welcome.Running),
 	})
 }
 

@@ -47,10 +47,12 @@ type Feed struct {
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
 
-	unknown unknown
-	unsaved unsavedChunks
-	offAir  offAir
-	sent    sentSeconds
+	unknown  unknown
+	unsaved  unsavedChunks
+	offAir   offAir
+	sent     sentSeconds
+	unsigned unsigned
+	followed followed
 }
 
 type queuedChunk struct {

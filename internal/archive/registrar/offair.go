@@ -120,6 +120,28 @@ func (s *stream) setAside(item *spooled) error {
 	return nil
 }
 
+// maxUnsignedBytes bounds what SetAside keeps in one run, so that a source which is always too fast leaves the spool its room.
+const maxUnsignedBytes = 1 << 30
+
+// unsigned names the files of SetAside, in their order. The zero value is ready for concurrent use.
+type unsigned struct {
+	mu           sync.Mutex
+	began        int64 // in Unix nanoseconds
+	count, bytes int64
+}
+
+// SetAside puts video in maybeOnAirDir that the origin did not sign. It never blocks.
+func (f *Feed) SetAside(data []byte) {
+	s, u := f.spool.Load(), &f.unsigned
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if s == nil || u.bytes >= maxUnsignedBytes || s.fs.Trouble() != nil { // the spool then needs the memory
+		return
+	}
+	u.began, u.count, u.bytes = cmp.Or(u.began, f.env.Wall().UnixNano()), u.count+1, u.bytes+int64(len(data))
+	s.fs.PutWithFolder(maybeOnAirDir+"/"+catalogue.ChunkName(0, uint64(u.began+u.count)), data)
+}
+
 func (s *stream) stretchesWith(item *spooled) []stretch {
 	f := &item.File
 	one, _ := rangeOf(f.Name)

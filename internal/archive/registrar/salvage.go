@@ -33,6 +33,7 @@ func (s *stream) salvage(ctx context.Context) {
 	answered, term := map[identity.Key]bool{}, int64(0)
 	var looked, searched catalogue.Heads
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
+		s.keepFollowed()
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		if now := s.duty.term.Load(); now != term {
 			term = now

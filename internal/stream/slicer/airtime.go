@@ -137,6 +137,7 @@ func (s *Slicer) judgeWhole(c *openChunk) {
 		s.cfg.OnUnshown(whole)
 	default:
 		s.discard(span)
+		s.setAside(c)
 	}
 }
 
@@ -187,6 +188,7 @@ func (s *Slicer) settle(why Delay) {
 			s.cfg.OnUnshown(c.sign(s.cfg.Signer))
 		} else if why == Unexplained {
 			s.airtime.lost++
+			s.setAside(c)
 		}
 	}
 	s.airtime.waiting = nil
@@ -232,13 +234,14 @@ func (s *Slicer) SetOffAir(now unit.Instant, decided offair.Stretches) {
 
 // judgeOpen takes the open chunk from viewers, and keeps it for the archive if it may have been on air.
 func (s *Slicer) judgeOpen() {
-	keep := false
-	if c := s.open; c != nil && c.header.Seq != 0 {
+	keep, c := false, s.open
+	if c != nil && c.header.Seq != 0 {
 		keep, c.waits = s.judge()
 	}
 	s.hide()
-	if !keep {
+	if !keep && c != nil {
 		s.AbortChunk()
+		s.collect(c)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 )
 
 const (
@@ -56,10 +57,20 @@ func (s *Slicer) Wait(now unit.Instant, size int) time.Duration {
 	return wait
 }
 
-// drop counts a chunk that is over the budget. Neither viewers nor the archive get it.
-func (s *Slicer) drop(now unit.Instant, seq uint64) {
-	if s.Dropped++; s.cfg.OnDropped != nil {
-		s.cfg.OnDropped(seq)
+// drop takes the open chunk from viewers, because it is over the budget. The archive gets it only if the budget may be out of date,
+// since a source that is really too fast would have the origin upload several copies of each second.
+func (s *Slicer) drop(now unit.Instant) {
+	c := s.open
+	if !c.overBudget {
+		s.Dropped++
 	}
-	s.idle, s.own.overUntil = false, now.Add(overBudgetFor)
+	s.idle, s.own.overUntil, c.overBudget = false, now.Add(overBudgetFor), true
+	if s.hide(); s.size <= chunk.MaxSize && s.cfg.MayLackRate != nil && s.cfg.MayLackRate() {
+		return
+	}
+	if s.cfg.OnDropped != nil {
+		s.cfg.OnDropped(c.header.Seq)
+	}
+	s.AbortChunk()
+	s.collect(c)
 }

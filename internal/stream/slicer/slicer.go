@@ -50,8 +50,10 @@ type Config struct {
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)
 	// OnUnshown takes a whole chunk that was too late or too early to go out, for the archive.
-	OnUnshown func(*chunk.Chunk)
-	OnDropped func(seq uint64)
+	OnUnshown   func(*chunk.Chunk)
+	OnDropped   func(seq uint64)
+	OnSetAside  func(data []byte)
+	MayLackRate func() bool
 }
 
 // Slicer turns source bytes into signed slices.
@@ -79,6 +81,7 @@ type Slicer struct {
 	beganAt                   unit.Instant // when the newest chunk began to arrive
 
 	open       *openChunk   // nil between chunks, and while one is being dropped
+	aside      *openChunk   // the one that is being dropped, if it is to be set aside
 	unnumbered []*openChunk // whole, but the run has yet to start
 	notes      sentNotes
 }
@@ -86,6 +89,7 @@ type Slicer struct {
 type openChunk struct {
 	header       chunk.Header // Seq is zero until the run has started
 	hidden       bool
+	overBudget   bool      // and kept for the archive all the same
 	waits        *standing // set while it is not known whether the chunk was on air
 	slices       int
 	parts        [][]byte
@@ -136,8 +140,12 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 	s.AbortChunk()
 	skipped, started := s.backlog.skips(now, st, now.Sub(s.beganAt)), s.started(now)
 	s.noteStart(now, st)
+	lost := s.airtime.lost
 	switch keep, waits := s.admit(now, st); {
 	case !keep || !started && s.cfg.Ended:
+		if s.airtime.lost > lost {
+			s.collect(new(openChunk))
+		}
 		if started {
 			s.numbers.next()
 		}
@@ -150,8 +158,8 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 		s.open.header.Flags |= chunk.Unseen
 	case now < s.own.overUntil && s.own.debt > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
 		// A chunk of the last one's size would not fit. Dropping it now leaves budget for a later one to go out whole.
-		s.drop(now, s.numbers.seq)
-		s.numbers.next()
+		s.open = &openChunk{header: s.header(st)}
+		s.drop(now)
 	default:
 		if s.open = (&openChunk{header: s.header(st)}); skipped {
 			s.hide()
@@ -198,19 +206,21 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 	s.noticeStall(now)
 	s.size += len(b)
 	s.wroteAt = now
+	if c := s.open; c != nil && (s.size > chunk.MaxSize || !c.overBudget && s.tooLarge(now, len(b))) {
+		s.drop(now)
+	}
 	c := s.open
 	if c == nil {
-		return
-	}
-	if s.size > chunk.MaxSize || s.tooLarge(now, len(b)) {
-		s.drop(now, c.header.Seq)
-		s.AbortChunk()
+		s.writeAside(b)
 		return
 	}
 	if s.cfg.Retime != nil {
 		b = s.cfg.Retime(b, s.size == len(b), &c.header)
 	}
-	if s.charge(now, len(b)); !c.hidden && s.excess(now, len(b)) > 0 {
+	if !c.overBudget {
+		s.charge(now, len(b))
+	}
+	if !c.hidden && s.excess(now, len(b)) > 0 {
 		s.hide()
 		s.Late++
 	}
@@ -248,6 +258,8 @@ func (s *Slicer) SignChunk() *chunk.Chunk {
 func (s *Slicer) EndChunk(now unit.Instant) {
 	switch s.noticeStall(now); {
 	case s.open == nil:
+		s.setAside(s.aside)
+		s.aside = nil
 		return
 	case s.open.hidden:
 		s.endHidden()
@@ -272,7 +284,7 @@ func (s *Slicer) release(now unit.Instant) {
 // AbortChunk gives up the open chunk. Its number is not used again.
 func (s *Slicer) AbortChunk() {
 	s.hide()
-	s.open = nil
+	s.open, s.aside = nil, nil
 }
 
 // SetRate declares another rate, from the next slice on.

@@ -26,6 +26,7 @@ var signer = chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedS
 // rig is an origin's driver, with a disk.
 type rig struct {
 	*Slicer
+	setAside [][]byte
 	now      unit.Instant
 	cadence  Cadence
 	disk     usedNumber
@@ -50,8 +51,9 @@ func start(now unit.Instant, run uint64, disk usedNumber) *rig {
 				r.unsafe++
 			}
 		},
-		OnUnshown: func(c *chunk.Chunk) { r.unshown = append(r.unshown, c) },
-		OnChunk:   func(c *chunk.Chunk) { r.chunks = append(r.chunks, c) },
+		OnSetAside: func(data []byte) { r.setAside = append(r.setAside, data) },
+		OnUnshown:  func(c *chunk.Chunk) { r.unshown = append(r.unshown, c) },
+		OnChunk:    func(c *chunk.Chunk) { r.chunks = append(r.chunks, c) },
 	})
 	return r
 }

@@ -19,6 +19,9 @@ const maxLateRuns = 64
 // Date returns the broadcast's time at some time of the machine.
 func (b *Broadcaster) Date(local unit.Instant) unit.Instant { return local.Add(b.clock.offset) }
 
+// ClockRun returns the chunk.Header.Run of the clock that Date reads.
+func (b *Broadcaster) ClockRun() uint64 { return b.clock.run }
+
 // TimesOffAir returns the stretches of the node's decisions and some older ones, in the broadcast's time.
 func (b *Broadcaster) TimesOffAir(older offair.Stretches) offair.Stretches {
 	all := b.offAir()

@@ -89,7 +89,7 @@ func (c *connection) timeOf(date unit.Instant) time.Time {
 func (c *connection) pong(asked unit.Instant) uplink.Pong {
 	acting, ended, date := c.cfg.Duty()
 	now := c.now()
-	return uplink.Pong{Asked: asked, At: now, Lead: date.Sub(now), Next: *c.feed.next.Load(), Acting: acting, Chosen: c.pass.Chosen() && !c.feed.tape.Waits(), Ended: ended, Rate: c.cfg.Rate()}
+	return uplink.Pong{Asked: asked, At: now, Lead: date.Sub(now), Clocks: c.cfg.Clocks(), Next: *c.feed.next.Load(), Acting: acting, Chosen: c.pass.Chosen() && !c.feed.tape.Waits(), Ended: ended, Rate: c.cfg.Rate()}
 }
 
 func (c *connection) answerPings(control io.ReadWriter) error {

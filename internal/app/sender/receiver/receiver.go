@@ -29,6 +29,8 @@ type Config struct {
 	Debts   Debts
 	// Duty says whether this origin acts, whether the broadcast has been ended, and what the broadcast's time is.
 	Duty func() (acting, ended bool, date unit.Instant)
+	// Clocks gives uplink.Pong.Clocks.
+	Clocks func() [2]uint64
 	// Rate gives the stream's.
 	Rate func() unit.Rate
 	Log  *slog.Logger

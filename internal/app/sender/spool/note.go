@@ -36,7 +36,8 @@ type note struct {
 	ResetAfter uint32 `cbor:"6,keyasint"`
 	// FormerAhead takes the place of Ahead up to that second.
 	FormerAhead time.Duration `cbor:"7,keyasint"`
-	// CheckedFrom is when the first origin that it met had started, on the tape's clock. Before that the broadcast may have had another time.
+	// CheckedFrom is when the origin had started since which it has met each of the broadcast's clocks, on the tape's clock.
+	// Before that the broadcast may have had another time.
 	CheckedFrom unit.Instant `cbor:"8,keyasint"`
 	// CheckedBy is the last origin's process whose time was compared with the tape's clock.
 	CheckedBy uint64 `cbor:"9,keyasint"`
@@ -47,6 +48,8 @@ type note struct {
 	Saved numbers `cbor:"11,keyasint,omitempty"`
 	// Followed is when the next sender started in this folder, on the tape's clock, or zero.
 	Followed unit.Instant `cbor:"12,keyasint,omitempty"`
+	// Clocks is that of the last Comparison.
+	Clocks [2]uint64 `cbor:"13,keyasint"`
 }
 
 // encode leaves out the shortest runs of Saved if the sector has no room for all. It has room for over twenty.

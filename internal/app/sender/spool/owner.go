@@ -129,6 +129,8 @@ type Comparison struct {
 	// Process names that start of the origin, and Started is its date on the tape's clock.
 	Process uint64
 	Started unit.Instant
+	// Clocks is as in uplink.Pong.
+	Clocks [2]uint64
 }
 
 // Compare notes a comparison. A later start then dates the seconds of this boot rightly, even if the computer has lost its time with its power.
@@ -146,7 +148,9 @@ func (s *Spool) Compare(with Comparison) {
 		if change > mostDrift+with.Margin {
 			n.ResetAfter, n.FormerAhead = t.last, *n.Ahead
 		}
-		if n.Ahead == nil {
+		// A clock that came and went unseen may have dated an end or a cut, and may have been wrong.
+		missedOne := with.Clocks[0] != n.Clocks[0] && with.Clocks[1] != 0 && n.Clocks[0] != 0 && !slices.Contains(n.Clocks[:], with.Clocks[1])
+		if n.Clocks = with.Clocks; n.Ahead == nil || missedOne {
 			n.CheckedFrom = with.Started.Add(n.Boot.At.Sub(boot.At))
 		}
 		n.CheckedBy = with.Process

@@ -201,3 +201,18 @@ func TestAClosedArchiveLeavesTheSenderItsSeconds(t *testing.T) {
 		expect(t, open(t, fsys), "[1:3] lost 0")
 	})
 }
+
+func TestDatesAreInDoubtIfAClockCameAndWentWithinADrop(t *testing.T) {
+	for former, want := range map[uint64]string{1: "[] lost 0", 2: "[1:3] lost 0"} {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := fakedisk.New()
+			s := open(t, fsys)
+			s.Compare(Comparison{Clocks: [2]uint64{1, 0}})
+			record(s, 1)
+			s.Compare(Comparison{Clocks: [2]uint64{3, former}, Process: 3, Started: s.cfg.Now()})
+			settleAll(s, sent.Unwanted)
+			s.Close()
+			expect(t, open(t, fsys), want)
+		})
+	}
+}

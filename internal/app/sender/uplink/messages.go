@@ -81,6 +81,8 @@ type Pong struct {
 	At unit.Instant
 	// Lead is how far the broadcast's time is ahead of At. Setting the computer's clock changes that time only at a restart.
 	Lead time.Duration
+	// Clocks names the clock of that time, and the one before it by which this origin dated anything.
+	Clocks [2]uint64
 	// Next is the first step of the tape that the origin has not had, or zero if it has had none.
 	Next Position
 	// Acting says that it does not stand by, Chosen that this telescope is the one for viewers, and Ended that the broadcast is off air.

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,7 @@ type FS struct {
 // entry is what memory knows of one name. It takes precedence over the disk.
 type entry struct {
 	folder, removed bool
+	makesFolder     bool  // its folder may not exist yet
 	grows           bool  // it is written in place, not replaced whole
 	offset          int64 // where data begins in the file; the disk has all before it
 	data            []byte
@@ -81,6 +83,13 @@ func New(ctx context.Context, base disk.FS) *FS {
 // Put replaces a file with data, which it keeps. It waits at most wait, and only
 // until the bytes would outlast this process: under the name, or the name and disk.TempSuffix.
 func (f *FS) Put(name string, data []byte, wait time.Duration) error {
+	return f.put(name, data, wait, false)
+}
+
+// PutWithFolder is Put for a folder that is made only when it is needed. It never waits.
+func (f *FS) PutWithFolder(name string, data []byte) error { return f.put(name, data, 0, true) }
+
+func (f *FS) put(name string, data []byte, wait time.Duration, makesFolder bool) error {
 	handed := make(chan struct{})
 	f.mu.Lock()
 	held := int64(len(data))
@@ -91,7 +100,7 @@ func (f *FS) Put(name string, data []byte, wait time.Duration) error {
 		f.mu.Unlock()
 		return errFull
 	}
-	f.entries[name] = &entry{data: slices.Clip(data), dirty: true, handed: handed}
+	f.entries[name] = &entry{data: slices.Clip(data), dirty: true, handed: handed, makesFolder: makesFolder}
 	f.mu.Unlock()
 	if f.start(name) != nil && wait > 0 {
 		f.await(handed, wait)
@@ -247,6 +256,9 @@ func (e *entry) store(base disk.FS, name string) error {
 		}
 		return base.Remove(name)
 	case e.stored == 0:
+		if e.makesFolder && base.Mkdir(path.Dir(name)) == nil {
+			base.SyncDir(".") // if either fails, so does the write
+		}
 		return disk.WriteFileThen(base, name, e.data, handed)
 	}
 	file, err := base.OpenFile(name, os.O_WRONLY|os.O_CREATE)
