@@ -81,6 +81,8 @@ type Config struct {
 	Carrier conn.Carrier
 	// Verifier checks against the broadcast's key, for that picture.
 	Verifier chunk.Verifier
+	// Broadcast keeps the counts of another broadcast's viewers apart from this one's.
+	Broadcast wire.BroadcastTag
 	// Upload, if not zero, is taken as the uplink's rate and is not measured. An origin needs it.
 	Upload unit.Rate
 	// MaxUpload, if not zero, is never exceeded.

@@ -45,7 +45,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		r.changeRole(now, cfg, limits, reach, closed)
 		return
 	}
-	*n = local.Node{ID: cfg.Self, Tuning: cfg.Tuning, Limits: limits, Permits: permit.NewIssuer(cfg.Seed), Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	*n = local.Node{ID: cfg.Self, Broadcast: cfg.Broadcast, Tuning: cfg.Tuning, Limits: limits, Permits: permit.NewIssuer(cfg.Seed), Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
 	}

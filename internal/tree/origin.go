@@ -166,11 +166,14 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	o.reached = o.reached || provesReach(from.Addr(), o.node.Conns.Origins)
-	if m.Late {
-		o.desk.Hold.Told(now)
-		o.judgeHold(now)
+	if m.IsFor(o.node.Broadcast) {
+		if m.Late {
+			o.desk.Hold.Told(now)
+			o.judgeHold(now)
+		}
+		o.census.ReceiveAsk(now, m)
 	}
-	switch o.census.ReceiveAsk(now, m); {
+	switch {
 	case o.node.Quitting:
 	case m.Version != wire.Version:
 		o.answerOutdated(now, from, m)

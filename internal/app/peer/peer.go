@@ -129,6 +129,7 @@ func New(cfg Config) (*Peer, error) {
 		if c.Self, c.Carrier = self, p.carriers; c.Verifier == nil {
 			c.Verifier = chunk.NewVerifier(cfg.Broadcast)
 		}
+		c.Broadcast = wire.TagOf(cfg.Broadcast)
 		rand.Read(c.Seed[:])
 	}
 	p.now = p.clock.Peek()

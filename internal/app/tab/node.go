@@ -59,7 +59,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 	n.ring = callback(func() { n.turn(func(unit.Instant) { n.armed = 0 }) })
 
 	cfg := tree.ViewerConfig{ShowsNotes: true, Leaf: start.Get("leaf").Bool(), Config: tree.Config{
-		Self: self, Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
+		Self: self, Broadcast: wire.TagOf(broadcast), Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
 		Origins: addresses(start.Get("origins")),
 	}}
 	cfg.Device = wire.Devices{Browsers: 1}

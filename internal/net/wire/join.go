@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -64,7 +66,20 @@ type Ask struct {
 	Answered time.Duration
 	// Played is the asker's last chunk. It tells an origin that has lost its disk how far gateways have counted.
 	Played chunk.SignedHeader
+	// Broadcast is the one that the counts are for. Viewers of an earlier one, such as a rehearsal, may still be asking at the same address.
+	Broadcast BroadcastTag
 }
+
+// BroadcastTag is the start of a broadcast's public key. Zero means that it was not sent.
+type BroadcastTag uint32
+
+// TagOf returns the tag of the broadcast with that key.
+func TagOf(broadcast ed25519.PublicKey) BroadcastTag {
+	return BroadcastTag(binary.BigEndian.Uint32(broadcast))
+}
+
+// IsFor reports whether the question may be from a viewer of that broadcast.
+func (m *Ask) IsFor(broadcast BroadcastTag) bool { return m.Broadcast == 0 || m.Broadcast == broadcast }
 
 // MaxFailed is the most relays that an Ask reports.
 const MaxFailed = 4
@@ -82,6 +97,9 @@ func (m *Ask) code(c *coder) {
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	if m.Purpose == ToBeCounted {
 		c.flag(&m.Late)
+		if c.mode == reading || m.Broadcast != 0 {
+			u32(c, &m.Broadcast)
+		}
 		return
 	}
 	m.Self.code(c)
@@ -94,6 +112,7 @@ func (m *Ask) code(c *coder) {
 	u8(c, &m.Process)
 	c.millis(&m.Answered)
 	c.blob((*[]byte)(&m.Played), chunk.MaxSignedHeader)
+	u32(c, &m.Broadcast)
 	c.padTo(AskSize)
 }
 

@@ -26,6 +26,8 @@ type Node struct {
 	Limits *Limits
 	Rand   *rand.Rand
 
+	Broadcast wire.BroadcastTag
+
 	Store *playout.Store
 	// Rate is the stream's. It is zero until known.
 	Rate unit.Rate

@@ -222,6 +222,7 @@ func (c *counter) repeat(now unit.Instant) {
 
 func (c *counter) send(now unit.Instant, m *wire.Ask) {
 	n := c.u.node
+	m.Broadcast = n.Broadcast
 	if c.server.IsValid() {
 		n.Conns.SendPlain(now, c.server, m)
 		return
@@ -256,6 +257,7 @@ func (c *counter) pause() time.Duration {
 
 // addTo has a message to the origin take the counts along, if they are for the origin.
 func (c *counter) addTo(now unit.Instant, m *wire.Ask) {
+	m.Broadcast = c.u.node.Broadcast
 	if c.server.IsValid() {
 		return
 	}
@@ -295,7 +297,7 @@ func (s source) Count(_ unit.Instant, from *census.Link, m *wire.Count) {
 
 // TakeCounts has a server pass on the counts of a viewer that has no parent.
 func (u *Upstream) TakeCounts(now unit.Instant, m *wire.Ask) {
-	if full := u.node.Full(); m.Purpose == wire.ToBeCounted && (full.Named || len(full.Serving) > 0) {
+	if full := u.node.Full(); m.Purpose == wire.ToBeCounted && m.IsFor(u.node.Broadcast) && (full.Named || len(full.Serving) > 0) {
 		u.counter.relay.ReceiveAsk(u.counter.clock(now), m)
 	}
 }
