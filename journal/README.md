@@ -86,6 +86,7 @@ describes the product as it is today.
 - [Five copies, and halves for the night](archive-copies.md)
 - [Decisions that no origin can miss](sure-decisions.md)
 - [Telling a restart from a rollback](boot-note.md)
+- [Any start may be from an old disk](any-start-may-be-old.md)
 - [Who may still owe the archive something](who-still-owes.md)
 - [Counting hosts that strangers reach](hosts-that-strangers-reach.md)
 - [One rule for every deletion](archive-deletion.md)

@@ -69,5 +69,7 @@ Never forgetting a keeper was rejected by argument: after three had left, `revok
 [What is left](what-an-origin-cannot-know.md#a-rollback-that-looks-like-a-restart) looks like a plain restart in every bit.
 
 **Tests.** TestASnapshotConfirmsNoListAmongKeepersThatMissedAFile, TestKeepersThatWereForgottenAreNoWitnessesForASnapshot, TestARollbackWithoutARestartOfTheComputerIsNoticed,
-TestAfterTwoDaysOffNeitherTheNoteNorTheKeepersAnswerForTheOrigin, TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove, TestARollbackOnAComputerThatStaysOnBringsBackNoSecret and,
-expected to fail, TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.
+TestAfterTwoDaysOffNeitherTheNoteNorTheKeepersAnswerForTheOrigin, TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove, TestARollbackOnAComputerThatStaysOnBringsBackNoSecret and
+TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot. TestAnOriginWhoseComputerStayedOnNeedsNoVouching checks the cost.
+
+[A later design](any-start-may-be-old.md) needs both the note and a peer.

@@ -49,6 +49,8 @@ Nor would even that price close the kind. A snapshot that has the computer's mem
 
 **Why the other run cannot prevent it.** It cannot reach W, and must not stop archiving for that, since W may be gone for good and the frames cannot be made again. It can only say so, which `revoke` does by exiting with 1.
 
+Lists, editions and the closing [do refuse now](any-start-may-be-old.md) in most of these cases, since the show does not depend on them.
+
 **Where refusing is possible, umbra refuses:** on a copy, on a disk that a note or a checkpoint shows to be behind, after a boot that no peer watched, and after [a break of over a day](boot-note.md#a-day-is-the-longest-that-anybody-can-answer-for).
 The day is a choice, and no part of the proof. It is what lets an operator switch off for the night. An upgrade is excused at any age, because the station files of a release must go on working.
 

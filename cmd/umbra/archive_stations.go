@@ -79,6 +79,7 @@ func newArchiveRevoke() *cobra.Command {
 
 func newArchiveVouch() *cobra.Command {
 	var data string
+	var notClosed bool
 	cmd := &cobra.Command{
 		Use:   "vouch --data DIR",
 		Short: "Tell an origin that it has missed nothing, so that it stops waiting",
@@ -89,13 +90,18 @@ earlier keepers. Vouch only if nothing was archived, withdrawn or revoked withou
 Otherwise a revoked station can add again, and mirrors can delete files.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return archive.VouchAtOrigin(cmd.Context(), data) }); err != nil {
+			vouch, said := archive.VouchAtOrigin, "The origin takes its list of the archive as whole, and accepts the stations that it does not know as revoked."
+			if notClosed {
+				vouch, said = archive.VouchNotClosedAtOrigin, "Until it restarts, the origin takes the archive as open. Files can be added here, and with new station files."
+			}
+			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return vouch(cmd.Context(), data) }); err != nil {
 				return err
 			}
-			cmd.Println("The origin takes its list of the archive as whole, and accepts the stations that it does not know as revoked.")
+			cmd.Println(said)
 			return nil
 		},
 	}
+	cmd.Flags().BoolVar(&notClosed, "not-closed", false, "say only that the archive was never closed, so that new stations can add while lists and earlier stations still wait")
 	cmd.Flags().StringVar(&data, "data", "", "the running origin's data `DIR`")
 	cmd.MarkFlagRequired("data")
 	return cmd

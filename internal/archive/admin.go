@@ -62,6 +62,8 @@ type adminJob struct {
 	Revoke bool
 	Vouch  bool
 	Curate *Curation
+	// NotClosed vouches only that the archive has not been closed.
+	NotClosed bool
 }
 
 // adminLine is one line of the admin API's reply. The last has End set.
@@ -141,6 +143,8 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 		job.Private = append(job.Private, o.cfg.Dir)
 		if job.Vouch {
 			r.Vouch()
+		} else if job.NotClosed {
+			r.VouchNotClosed()
 		} else if job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 			o.awaitSeal(request.Context(), r)
@@ -219,6 +223,11 @@ func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
 // VouchAtOrigin gives the origin that runs on a data folder the operator's word that it has missed nothing.
 func VouchAtOrigin(ctx context.Context, dataDir string) error {
 	return runAtOrigin(ctx, dataDir, adminJob{Vouch: true}, errNotStarted(dataDir), func(station.AddEvent) {})
+}
+
+// VouchNotClosedAtOrigin gives that origin only the operator's word that the archive has not been closed.
+func VouchNotClosedAtOrigin(ctx context.Context, dataDir string) error {
+	return runAtOrigin(ctx, dataDir, adminJob{NotClosed: true}, errNotStarted(dataDir), func(station.AddEvent) {})
 }
 
 // Vouch is VouchAtOrigin within the origin's process.

@@ -169,7 +169,7 @@ func TestAFolderThatWasOnlyMovedGivesCurrentListsOnceTheOperatorSaysSo(t *testin
 	s := newSwarm(t, 0)
 	moved := s.stopAndCopyOrigin()
 	time.Sleep(10 * tick) // long enough for another run to have come between
-	s.origin.cfg.Dir = moved
+	s.origin.cfg.Dir, s.origin.cfg.TempDir = moved, t.TempDir()
 	s.origin.start()
 	s.addKeeper(nil)
 	if _, coverage, err := s.listCovered(s.link); err == nil {

@@ -44,6 +44,7 @@ func TestAnOriginOnAnOldDiskKeepsARevokedStationOut(t *testing.T) {
 	must(t, err)
 	west, err := station.ParseCredentials(file)
 	must(t, err)
+	s.vouchNotClosed()
 	must(t, s.addOneAs(west))
 }
 
@@ -124,9 +125,11 @@ func TestAnOriginOnASnapshotKeepsARevokedStationOut(t *testing.T) {
 	}
 	s.await("the warning", func() bool { return s.origin.hasWarning("archive-stations-held") })
 	north := s.authorityFor("north")
+	s.vouchNotClosed()
 	must(t, s.addOneAs(north))
 	s.origin.stop()
 	s.origin.start()
+	s.vouchNotClosed()
 	must(t, s.addOneAs(north))
 	if s.addOneAs(east) == nil {
 		t.Error("the revoked station added a file after a second start")

@@ -33,6 +33,7 @@ func (h *host) wantOwed(how archive.Curation, words string) {
 
 func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
 	s.addFrame(1000)
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 1})
 	restartAll(s.origin)
@@ -46,6 +47,7 @@ func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 
 func TestOnlyASenderThatHasAnEarlierRunsSecondsAnswersForThem(t *testing.T) {
 	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
 	s.addFrame(1000)
 	hear := s.origin.origin.HearSender
 	hear(rpc.Debt{Telescope: "east", Run: 1, Folder: 10, Left: 26, State: rpc.Stopped})
@@ -93,6 +95,7 @@ func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
 
 func TestTheOtherOriginMustSayThatNothingWaitsThere(t *testing.T) {
 	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
 	backup := s.addBackup()
 	s.awaitPair(backup)
 	backup.origin.HearSender(rpc.Debt{Telescope: "west", Run: 1, Serial: 1, Left: 40})

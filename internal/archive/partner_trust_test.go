@@ -8,7 +8,6 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 // addThreeKeepers lets stations add again, among keepers that know of no earlier decision.
@@ -106,7 +105,7 @@ func TestABackupThatWasCutOffBeforeAllKeepersIsNoWitnessForASnapshot(t *testing.
 	s.awaitPair(backup)
 	s.awaitReadings(backup)
 	s.addThreeKeepers()
-	knownbug.Open(t, "If an origin's computer restarts from a snapshot that is under a day old, it believes a peer that has been on ever since, even if that peer was cut off all the time.", s.revokedStationAdds(east))
+	must(t, s.revokedStationAdds(east))
 }
 
 // A snapshot from before the keepers would believe such a backup.
@@ -159,4 +158,27 @@ func TestKeepersThatWereForgottenAreNoWitnessesForASnapshot(t *testing.T) {
 	}
 	s.awaitTakers(3)
 	must(t, s.revokedStationAdds(east))
+}
+
+func TestABackupIsReadyOnlyOnceItWouldTakeTheStations(t *testing.T) {
+	s := newSwarm(t, 4)
+	east, backup := s.authority(), s.addBackup()
+	must(t, s.addOneAs(east))
+	s.awaitPair(backup)
+	s.awaitReadings(backup)
+	for _, h := range s.keepers[:3] {
+		h.stop()
+	}
+	restartAll(backup)
+	s.addThreeKeepers()
+	s.await("the backup's console asks", func() bool { return backup.hasWarning("archive-stations-held") })
+	if s.origin.origin.Status().Origin.Paired {
+		t.Error("the backup is called ready")
+	}
+	s.vouch()
+	s.awaitPair(backup)
+	s.origin.stop()
+	s.takeOver(backup)
+	east.Link = s.link
+	must(t, s.addOneAs(east))
 }

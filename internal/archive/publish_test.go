@@ -13,6 +13,7 @@ import (
 
 func TestARestoredOriginPublishesOnlyOnceItKnowsWhatWasWithdrawn(t *testing.T) {
 	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
 	early := s.keepers
 	s.add(map[string][]byte{"public": noise(10), "private": noise(10)})
 	for range 3 {

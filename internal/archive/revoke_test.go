@@ -158,6 +158,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			}
 
 			// The remedy works at once.
+			s.vouchNotClosed()
 			file, err = archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "north")
 			must(t, err)
 			north, err := station.ParseCredentials(file)

@@ -2,15 +2,19 @@ package archive_test
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/edition"
 	"umbra/internal/archive/station"
 	"umbra/lab/knownbug"
 )
@@ -84,6 +88,7 @@ func TestARestoredOriginConfirmsNoListAmongKeepersThatMissedAFile(t *testing.T) 
 
 func TestAKeeperThatStayedOnSparesARestoredOriginTheVouching(t *testing.T) {
 	s := newSwarm(t, 4)
+	s.origin.keepComputerOn()
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
 	s.origin.wipe()
 	for _, h := range s.keepers[2:] {
@@ -160,8 +165,8 @@ func restartAll(hosts ...*host) {
 func TestAnOriginWhoseComputerStayedOnNeedsNoVouching(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
-	s.addFrame(1000)
-	restartAll(append(s.keepers, s.origin)...)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	restartAll(s.keepers[0], s.origin)
 	s.awaitSync()
 
 	backup := s.addBackup()
@@ -290,7 +295,7 @@ func TestAnOriginThatMovesBackUnseenByItsKeepersConfirmsNoList(t *testing.T) {
 	}
 	s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir
 	restartAll(append(early, s.origin)...)
-	knownbug.Open(t, "An origin that moves back within a day to a computer which has stayed on, or starts from a snapshot from before the upgrade, believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
+	must(t, s.syncsWithoutLaterFile(patience))
 }
 
 func TestAfterAPlainRestartOneKeeperThatStayedOnLetsTheStationsAdd(t *testing.T) {
@@ -305,4 +310,141 @@ func TestAfterAPlainRestartOneKeeperThatStayedOnLetsTheStationsAdd(t *testing.T)
 	s.origin.start()
 	s.addThreeKeepers()
 	must(t, s.addOneAs(east))
+}
+
+// cutOffTogether parts the keepers so far from the origin. They go on gossiping with each other, so none notices a break.
+func (s *swarm) cutOffTogether() (mend func()) {
+	var cut atomic.Bool
+	ports := map[int]bool{}
+	for _, h := range s.keepers {
+		ports[h.addr.Port] = true
+	}
+	for _, h := range s.keepers {
+		h.stop()
+		h.wrap = func(c net.PacketConn) net.PacketConn { return enclosed{c, ports, &cut} }
+		h.start()
+	}
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to.Add(3 * tick))
+	cut.Store(true)
+	return func() { cut.Store(false) }
+}
+
+// enclosed exchanges packets only with some ports while it is cut.
+type enclosed struct {
+	net.PacketConn
+	ports map[int]bool
+	cut   *atomic.Bool
+}
+
+func (c enclosed) ReadFrom(p []byte) (int, net.Addr, error) {
+	for {
+		n, from, err := c.PacketConn.ReadFrom(p)
+		if err != nil || !c.cut.Load() || c.ports[from.(*net.UDPAddr).Port] {
+			return n, from, err
+		}
+	}
+}
+
+// archiveLaterElsewhere runs a copy of the origin on another computer, where three new keepers take a file. It leaves all of those stopped.
+func (s *swarm) archiveLaterElsewhere() {
+	first := s.origin.cfg
+	s.origin.cfg.Dir = s.stopAndCopyOrigin()
+	s.origin.cfg.TempDir = s.t.TempDir()
+	s.origin.start()
+	s.vouch()
+	s.addThreeKeepers()
+	s.add(map[string][]byte{"later": noise(10)})
+	for _, h := range append(s.keepers[3:], s.origin) {
+		h.stop()
+	}
+	s.origin.cfg.Dir, s.origin.cfg.TempDir = first.Dir, first.TempDir
+}
+
+func TestASnapshotBelievesNoKeepersThatWereCutOff(t *testing.T) {
+	s := newSwarm(t, 3)
+	mend := s.cutOffTogether()
+	s.archiveLaterElsewhere()
+	mend()
+	s.origin.start()
+	must(t, s.syncsWithoutLaterFile(40*tick))
+	job := archive.Curation{Publish: &edition.About{Title: "Corona", Authors: []string{"East"}, Licence: "CC0"}, Filters: []catalogue.Filter{{NoStream: true}}}
+	if err := archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, job, ignore); err == nil || !strings.Contains(err.Error(), "umbra archive vouch") {
+		t.Errorf("publishing gave %v", err)
+	}
+	s.vouch()
+	s.awaitSync()
+}
+
+func TestAnOriginThatMovesBackBelievesNoKeepersThatWereCutOff(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	mend := s.cutOffTogether()
+	s.archiveLaterElsewhere()
+	mend()
+	s.origin.start()
+	knownbug.Open(t, "An origin that moves back within a day to a computer which has stayed on believes keepers that were on, but cut off, all the time in between.", s.syncsWithoutLaterFile(patience))
+}
+
+func TestAClockThatWasSetBackMakesNoLaterKeeperAWitness(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	early := slices.Clone(s.keepers)
+	for _, h := range early {
+		h.stop()
+	}
+	s.archiveLaterElsewhere()
+	restartAll(early...)
+	s.await("the earlier keepers have met", func() bool { return early[0].peer.Status().CaughtUp })
+	s.origin.cfg.ClockOffset = func() time.Duration { return -time.Hour }
+	restartAll(s.origin)
+	must(t, s.syncsWithoutLaterFile(40*tick))
+}
+
+func TestAnOldSnapshotFromBeforeTheUpgradeConfirmsNoList(t *testing.T) {
+	for _, age := range []time.Duration{0, 48 * time.Hour} {
+		t.Run(age.String(), func(t *testing.T) {
+			s := newSwarm(t, 3)
+			s.addFrame(1000)
+			early := slices.Clone(s.keepers)
+			for _, h := range early {
+				h.stop()
+			}
+			s.archiveLaterElsewhere()
+			must(t, os.Remove(filepath.Join(s.origin.cfg.Dir, archive.Folder, "noted")))
+			s.origin.cfg.ClockOffset = func() time.Duration { return age }
+			restartAll(append(early, s.origin)...)
+			if age == 0 {
+				knownbug.Open(t, "An origin that starts from a snapshot from before an upgrade from the first four releases believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
+			} else {
+				must(t, s.syncsWithoutLaterFile(40*tick))
+			}
+		})
+	}
+}
+
+func TestAnOldCopyAmongNewKeepersAddsNothingToAnArchiveThatMayBeClosed(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	old := s.stopAndCopyOrigin()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.addThreeKeepers()
+	west := s.authorityFor("west")
+	atOrigin := station.AddJob{Telescope: "dome", Paths: []string{frames(t, map[string][]byte{"flat": noise(10)})}, Receipt: t.TempDir() + "/receipt"}
+	for _, err := range []error{s.addOneAs(west), archive.AddAtOrigin(t.Context(), old, atOrigin, ignore)} {
+		if err == nil || !strings.Contains(err.Error(), "--not-closed") {
+			t.Errorf("adding gave %v", err)
+		}
+	}
+	s.vouchNotClosed()
+	must(t, s.addOneAs(west))
+}
+
+func (s *swarm) vouchNotClosed() {
+	s.await("the origin takes the operator's word", func() bool { return archive.VouchNotClosedAtOrigin(s.t.Context(), s.origin.cfg.Dir) == nil })
 }

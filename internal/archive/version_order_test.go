@@ -29,6 +29,7 @@ func (a adder) amongNewKeepers(restore func()) (heal func()) {
 		a.addKeeper(nil)
 	}
 	a.awaitKeepers(3)
+	a.vouchNotClosed()
 	return func() {
 		for _, h := range old {
 			h.start()

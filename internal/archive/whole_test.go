@@ -148,6 +148,7 @@ func (s *swarm) island(changeDisk func()) period {
 	for range 3 {
 		s.addKeeper(nil)
 	}
+	s.vouchNotClosed()
 	// What the island archives, and its restart, make it no wiser.
 	s.add(map[string][]byte{"later": noise(1000)})
 	s.origin.stop()

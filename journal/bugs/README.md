@@ -157,6 +157,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's players skipped to the next keyframe at a takeover](gateway-skips-at-takeover.md)
 - [Gateways disagree after a split in which an origin restarted](gateways-disagree-after-split.md)
 - [A keeper with damaged settings and a linked archive deleted its shelves](linked-archive-measured-empty.md)
+- [An old copy added files to a closed archive](old-copy-adds-to-closed-archive.md)
 - [The next broadcast moved the owner's photos off the archive's drive](owners-files-set-aside.md)
 - [A keeper's first start deleted or overwrote its owner's JSON files](owners-json-deleted.md)
 - [The packaged relay could not take port 443](package-cannot-take-443.md)
@@ -166,6 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A paused camera's pictures from after the end were published](paused-camera-archives-off-air.md)
 - [A paused camera's first seconds after a reopening were in no list](paused-camera-loses-on-air-seconds.md)
 - [A recording went into another broadcast's archive](recording-goes-to-another-broadcast.md)
+- [A backup that was called ready refused the stations](ready-backup-refuses-after-vouching.md)
 - [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
 - [A watch that was started while the line was down did not look at its folders](restarted-watch-is-blind.md)
 - [A telescope in reserve filled only part of a hole](reserve-leaves-part-of-a-hole.md)
@@ -173,6 +175,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender deleted seconds that it had recorded before the end](sender-deletes-held-seconds.md)
 - [A sender did not notice that files had vanished](sender-misses-vanished-seconds.md)
 - [A slow disk held a sender's stream below real time](slow-disk-holds-the-sender-back.md)
+- [An old disk believed peers that were off or cut off](snapshot-believes-cut-off-peers.md)
+- [A snapshot published a withdrawn file](snapshot-publishes-withdrawn-file.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](get-by-hash-takes-the-name.md)
 - [A power cut left files that `get` had reported empty](get-power-cut.md)

@@ -28,21 +28,29 @@ const (
 var errGrantUnconfirmed = errors.New("the origin has restarted, been restored or lost touch with the other origin, and too few of its earlier keepers have answered since, so it cannot tell whether this station was revoked: " +
 	"its operator can start those keepers, run 'umbra archive vouch', or make a new station file with 'umbra archive authorise'")
 
-var errDecisionsUnknown = errors.New("the origin has been restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin. " +
-	"If they are gone for good, repeat any withdrawal or revocation that was made without this data folder, and run 'umbra archive vouch'")
+var errClosingUnknown = fmt.Errorf("%w: the origin may run on an old disk, and too few of its earlier keepers have answered since, so it cannot tell whether this station was revoked or the archive closed: "+
+	"its operator can start those keepers, or run 'umbra archive vouch --not-closed' and make a new station file with 'umbra archive authorise'", rpc.ErrRefusedForNow)
+
+var errDecisionsUnknown = errors.New("the origin has been restarted, restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin. " +
+	"If that does not help, repeat any withdrawal or revocation that was made without this data folder, and run 'umbra archive vouch'")
 
 // Vouch takes the operator's word that nothing was decided or archived which this origin lacks.
 func (r *Registrar) Vouch() {
 	r.parted.vouchedAt.Store(int64(r.Now()))
+	if r.parted.askedIfGone.Swap(false) {
+		r.notePartnerInformed(givenUp)
+	}
+	r.takeAsWhole()
+}
+
+// takeAsWhole ends every doubt about what the disk may have lacked.
+func (r *Registrar) takeAsWhole() {
+	r.takenAsWhole.Store(true)
 	r.endDiskCheck()
 	r.endRecovery()
 	r.resetMemory(r.wholeCatalogue(), catalogue.Nanos(r.Env.Wall()))
 	r.unwatched.Store(false)
 	r.releaseEarlierGrants()
-	asked := r.parted.askedIfGone.Swap(false)
-	if asked {
-		r.notePartnerInformed(givenUp)
-	}
 	r.recallUnwritten(true)
 	r.checkpointer.vouch(r.othersEntries())
 }
@@ -53,6 +61,9 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 	signed := err == nil // a stranger's request must cause no call
 	if signed {
 		if err := r.awaitCatchUp(ctx); err != nil {
+			return err
+		}
+		if err := r.awaitOpen(ctx); err != nil {
 			return err
 		}
 	}
@@ -72,12 +83,24 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 	})
 }
 
-// AwaitDecisions returns once nothing shows that the origin may lack a decision which was made on another disk.
-// A restart of a single origin does not count, since no command could end that wait if earlier keepers have left.
+// AwaitDecisions returns once the origin is known to have every decision that was made on another disk.
 func (r *Registrar) AwaitDecisions(ctx context.Context) error {
 	return r.awaitKeepers(ctx, errDecisionsUnknown, func() (bool, error) {
-		return r.caughtUpInTerm() && !r.recovering.Load() && !(r.diskCheck.isPending() && (r.diskCheck.Copy || r.checkpointer.isPaired())) && r.knowsPartnersDecisions(ctx), nil
+		return r.caughtUpInTerm() && r.knowsEarlierRuns() && r.knowsPartnersDecisions(ctx), nil
 	})
+}
+
+// mayLackClosing reports whether the archive may have been closed on a later disk. That ends all adding, also by a new station.
+func (r *Registrar) mayLackClosing() bool {
+	return r.mayHaveOldDisk() && !r.missedNothing() && !r.notClosed.Load()
+}
+
+// VouchNotClosed takes the operator's word that the archive has not been closed. Every other doubt stays.
+func (r *Registrar) VouchNotClosed() { r.notClosed.Store(true) }
+
+// awaitOpen returns once the origin would know if the archive had been closed.
+func (r *Registrar) awaitOpen(ctx context.Context) error {
+	return r.awaitKeepers(ctx, errClosingUnknown, func() (bool, error) { return !r.mayLackClosing(), nil })
 }
 
 // awaitKeepers gives the keepers recoveryTicks to make known true, and then fails with late.
@@ -109,7 +132,7 @@ func (r *Registrar) Informed() bool { return !r.mayHaveOldDisk() || r.parted.inf
 
 // InformedBy is Informed without the operator's word, after which the registrar no longer knows whether keepers have answered.
 func (r *Registrar) InformedBy() (other, keepers bool) {
-	return r.parted.informed.Load(), !r.mayHaveOldDisk() && r.parted.vouchedAt.Load() == 0
+	return r.parted.informed.Load(), !r.mayHaveOldDisk() && !r.takenAsWhole.Load()
 }
 
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
@@ -124,7 +147,9 @@ func (r *Registrar) holdsStations() bool {
 		return true
 	}
 	unheard := !r.heardSinceDisk() || r.Recovering() || r.mayLackRevocation()
-	if !unheard && !r.grantsHeld.Load() || r.Mux.Standby.Load() || r.Now() < holdingTicks*r.Tick {
+	_, other, inTouch := r.other()
+	otherWarns := r.Mux.Standby.Load() && (!inTouch || other.Unchecked || !r.standing().Unchecked)
+	if !unheard && !r.grantsHeld.Load() || otherWarns || r.Now() < holdingTicks*r.Tick {
 		return false
 	}
 	files, _ := r.FS.ReadDir(stationsFolder) // without them, the catalogue decides

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"umbra/internal/archive/catalogue"
@@ -57,9 +58,8 @@ func (r *Registrar) recall(note BootNote, folder string) {
 	upgraded := first && hasRun && (err != nil || found.Folder != folder)
 	r.upgraded.Store(upgraded)
 	if r.Fresh || upgraded || err != nil {
-		found = remembered{Heads: r.Catalogue.Heads(), Whole: r.Fresh || first}
+		found = remembered{Heads: r.Catalogue.Heads(), Whole: (r.Fresh || first) && !r.lostDisk}
 	}
-	found.Whole = found.Whole && !r.lostDisk // such a folder may come from another computer
 	found.Paired = found.Paired || r.checkpointer.isPaired()
 	r.memory.note, r.memory.folder = note, folder
 	r.resetMemory(found, 0)
@@ -78,6 +78,7 @@ func (r *Registrar) resetMemory(to remembered, vouched int64) {
 // noticeOtherRuns puts a single origin in doubt when a keeper has brought the checkpoint of a run that the disk did not know.
 // The key has then been used with another folder, for which neither the note nor an upgrade can answer.
 // The operator's word still answers for an earlier run, unless that run archived something which the origin lacked then.
+// In the same way, the note answers for the runs on this computer that a lost disk has forgotten.
 func (r *Registrar) noticeOtherRuns() {
 	if r.forgetWholeAfterOtherRun() {
 		r.checkpointer.sign()
@@ -90,7 +91,8 @@ func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, point := range points {
-		vouchedFor := point.To < m.vouched && !point.Heads.Ahead(m.earlier.Heads)
+		ranHere := r.lostDisk && point.Machine == binary.BigEndian.Uint64(r.Machine[:])
+		vouchedFor := (point.To < m.vouched || ranHere) && !point.Heads.Ahead(m.earlier.Heads)
 		if m.runs[point.Run] == 0 && !vouchedFor {
 			found = found || point.Run != own && !paired
 			m.runs[point.Run] = point.Serial
@@ -148,8 +150,11 @@ func (r *Registrar) lacksRemembered() bool {
 	return r.memory.atStart().Heads.Ahead(r.Catalogue.Heads())
 }
 
-// hasOwnHistory reports whether the catalogue is known to have all that this origin ever archived or decided.
-func (r *Registrar) hasOwnHistory() bool { return r.memory.atStart().Whole && !r.lacksRemembered() }
+// hasAllNoted reports whether the catalogue is known to have all that was archived or decided on this computer.
+func (r *Registrar) hasAllNoted() bool { return r.memory.atStart().Whole && !r.lacksRemembered() }
+
+// hasOwnHistory reports whether that is all that this origin ever archived or decided. A restored folder may come from another computer.
+func (r *Registrar) hasOwnHistory() bool { return r.hasAllNoted() && !r.checkpointer.beganOnLostDisk() }
 
 // missedNothing reports whether that is all that had been archived or decided at the start.
 func (r *Registrar) missedNothing() bool { return r.hasOwnHistory() && !r.memory.atStart().Paired }

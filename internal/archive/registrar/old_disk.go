@@ -161,7 +161,7 @@ func (r *Registrar) HeardKnownPeers() bool {
 // The other origin, if there is one, first gets the time to answer, unless it is unchecked too.
 func (r *Registrar) hasNobodyToAsk() bool {
 	_, report, inTouch := r.other()
-	return !r.diskCheck.Copy && !areQuorum(r.unheardSinceDisk()) && (!inTouch || report.Unchecked) && r.Now() >= holdingTicks*r.Tick
+	return !r.diskCheck.Copy && !areQuorum(r.unheardSinceDisk()) && (!inTouch || report.Unchecked || r.parted.informed.Load()) && r.Now() >= holdingTicks*r.Tick
 }
 
 // lacksEarlierKeeper reports whether the disk is a copy, and nothing shows that a keeper from before its start has been heard.

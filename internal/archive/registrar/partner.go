@@ -37,6 +37,9 @@ type partner struct {
 	earlier bool
 	// wholeAt is when it last reported, and could not have lost a decision of an earlier run.
 	wholeAt time.Duration
+	// metAt is when the run that reports was first heard, and knewKeepers whether this origin knew three hosts then.
+	metAt       time.Duration
+	knewKeepers bool
 	// telescopes are the names to tell it.
 	telescopes []string
 }
@@ -61,6 +64,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	defer p.mu.Unlock()
 	if report.Run != p.report.Run {
 		p.earlier = p.earlier || p.report.Run != 0 || r.checkpointer.isPaired()
+		p.metAt, p.knewKeepers = r.Now(), areQuorum(r.lastHeard())
 	}
 	p.at, p.heardAt, p.report = from, r.Now(), report
 	if !p.earlier || !report.Recovering && !report.Unchecked {
@@ -121,7 +125,7 @@ func (r *Registrar) takeoverIsSafe() bool {
 	if r.Mux.Standby.Load() {
 		acting, standing = other, acting
 	}
-	return inTouch && standing.Read == acting.Run && !r.knowsLess(standing, acting)
+	return inTouch && standing.Read == acting.Run && !r.knowsLess(standing, acting) && (!standing.Unchecked || acting.Unchecked)
 }
 
 // servePartner answers the calls that only the other origin makes.
@@ -129,6 +133,13 @@ func (r *Registrar) servePartner() {
 	rpc.Confer.Handle(r.Mux, func(_ context.Context, from rpc.Contact, report rpc.Report) (rpc.Report, error) {
 		r.hear(from, report)
 		return r.report(), nil
+	})
+	rpc.AskAssurance.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, run catalogue.RunID) (rpc.Assurance, error) {
+		p, sure := &r.partner, r.knowsEarlierRuns()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		met := p.report.Run == run
+		return rpc.Assurance{Vouched: met && sure && time.Duration(r.parted.vouchedAt.Load()) > p.metAt, KnewKeepers: met && p.knewKeepers}, nil
 	})
 	rpc.Replicate.Handle(r.Mux, func(ctx context.Context, from rpc.Contact, request rpc.ReplicateRequest) (uint32, error) {
 		if from.Key != r.Self {
@@ -180,6 +191,10 @@ func (r *Registrar) readPartner(ctx context.Context) {
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
 		asked := r.Now()
 		at, report, inTouch := r.other()
+		var assurance rpc.Assurance
+		if inTouch && !r.knowsEarlierRuns() {
+			assurance, _ = rpc.AskAssurance.Call(ctx, r.Endpoint, at, r.checkpointer.runID()) // the next round asks again
+		}
 		if !inTouch || r.Gossip.ReadOrigin(ctx, at) != nil {
 			continue
 		}
@@ -187,9 +202,12 @@ func (r *Registrar) readPartner(ctx context.Context) {
 		if _, err := r.confer(ctx); err != nil || !r.noteRead(report.Run) {
 			continue
 		}
+		if assurance.Vouched {
+			r.takeAsWhole()
+		}
 		if !report.Recovering {
 			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
-				r.takePartnersWord(report)
+				r.takePartnersWord(report, assurance)
 			}
 			r.checkpointer.cover(asked, r.othersEntries(report.Run), true) // the reading has brought that run's checkpoint
 			if report.Sole && (!report.Unchecked || report.Unwitnessed) {  // else its keepers must answer first
@@ -201,10 +219,12 @@ func (r *Registrar) readPartner(ctx context.Context) {
 }
 
 // takePartnersWord lets the other origin confirm this one's disk. It may have been cut off when a station was revoked,
-// so it counts like one earlier keeper. It does not count at all while its own disk is in question.
-func (r *Registrar) takePartnersWord(report rpc.Report) {
+// so it counts like one earlier keeper. It does not count at all while its own disk is in question,
+// or if neither origin knew three hosts that could name the keepers of a run which this disk has forgotten.
+func (r *Registrar) takePartnersWord(report rpc.Report, assurance rpc.Assurance) {
 	r.parted.informed.Store(true)
-	if !report.Unchecked && !(r.diskCheck.isPending() && areQuorum(r.unheardSinceDisk())) {
+	nobodyToAsk := (r.diskCheck.knewTooFew() || r.grantsHeld.Load()) && !assurance.KnewKeepers && !r.hasAllNoted()
+	if !report.Unchecked && !nobodyToAsk && !(r.diskCheck.isPending() && areQuorum(r.unheardSinceDisk())) {
 		r.endDiskCheck()
 		r.releaseEarlierGrants()
 	}

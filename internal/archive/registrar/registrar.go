@@ -67,6 +67,8 @@ type Registrar struct {
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
 	unwatched    atomic.Bool // see unwatched.go
+	takenAsWhole atomic.Bool // on the operator's word, at either origin
+	notClosed    atomic.Bool // see VouchNotClosed
 	upgraded     atomic.Bool // the folder comes straight from an earlier release
 	memory       memory
 	unwritten    unwritten
@@ -125,7 +127,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.recall(feed.BootNote, feed.Folder)
-	r.unwatched.Store(!r.Fresh && (!r.missedNothing() || r.hadLongBreak()))
+	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()

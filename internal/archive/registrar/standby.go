@@ -53,6 +53,9 @@ func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
 		if err := r.awaitCatchUp(ctx); err != nil {
 			return rpc.RegisterReply{}, err
 		}
+		if err := r.awaitOpen(ctx); err != nil {
+			return rpc.RegisterReply{}, err
+		}
 		return r.register(ctx, e, 0, acting)
 	}
 	return d

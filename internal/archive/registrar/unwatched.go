@@ -11,9 +11,13 @@ import (
 	"umbra/internal/base/task"
 )
 
-// A run that the disk has forgotten may have archived files on new keepers, while all the earlier ones were off. No number of those
-// can rule that out. So after any start the origin confirms no list, until one of three things answers for the time since its last
-// checkpoint: its BootNote, a peer that has been up ever since, or the operator. After a long break only the operator can.
+// A run that the disk has forgotten may have archived files on new keepers, while all the earlier ones were off or cut off. No number of
+// those can rule that out. So after any start the origin confirms no list and publishes nothing, until it has one of these:
+//
+//   - Its BootNote, which rules out such a run on this computer, and a peer that has been up ever since, for a run on another one.
+//   - The word of the other origin, if that has no such doubt.
+//   - The operator's word.
+//
 // It archives and serves meanwhile.
 
 // Unwatched reports whether the origin has heard its earlier keepers, and nothing answers for the time before its start.
@@ -22,20 +26,27 @@ func (r *Registrar) Unwatched() bool {
 }
 
 // mayLackRevocation reports whether the earlier keepers' word is not enough for the stations either.
+// An upgrade is taken at its word, since an earlier release's station files must go on working.
 func (r *Registrar) mayLackRevocation() bool {
-	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak()
+	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak() && !r.upgraded.Load()
 }
+
+// beginsUnwatched is false if the BootNote is whole, and no keeper can have stayed on: there were too few, or all programs restart for an upgrade.
+func (r *Registrar) beginsUnwatched() bool {
+	needsNoPeer := r.missedNothing() && (r.upgraded.Load() || !areQuorum(r.lastHeard()))
+	return !r.Fresh && (!needsNoPeer || r.hadLongBreak())
+}
+
+// AfterBoot reports whether no keeper can end the origin's doubt, because its computer has restarted or is another one.
+func (r *Registrar) AfterBoot() bool { return r.Unwatched() && !r.hasAllNoted() }
 
 // AfterLongBreak reports whether only the operator can end the origin's doubt, or the other origin if that has none.
 func (r *Registrar) AfterLongBreak() bool { return r.Unwatched() && r.hadLongBreak() }
 
 // hadLongBreak reports whether no known run accounts for some stretch of over MinMemory since an origin was last sure.
 // A run in that stretch may have forgotten the keepers that this disk knows, and called a revocation sure without them.
-// Neither they nor a note can answer for that. An upgrade is taken at its word, since an earlier release's station files must go on working.
+// Neither they nor a note can answer for that.
 func (r *Registrar) hadLongBreak() bool {
-	if r.upgraded.Load() {
-		return false
-	}
 	points := r.Checkpoints.All() // in the order in which they began
 	var reached int64
 	for _, c := range points {
@@ -68,7 +79,7 @@ func (r *Registrar) settleDoubts(ctx context.Context) {
 func (r *Registrar) seekWatcher(ctx context.Context) {
 	for tries := 0; r.unwatched.Load() && ctx.Err() == nil; {
 		switch {
-		case r.recovering.Load() || r.mayLackRevocation():
+		case r.recovering.Load() || r.lacksRemembered() || r.hadLongBreak():
 			task.Sleep(ctx, r.Tick/30)
 		case r.originsHaveAll() || r.readWatcher(ctx):
 			r.unwatched.Store(false)
@@ -83,10 +94,10 @@ func (r *Registrar) seekWatcher(ctx context.Context) {
 	}
 }
 
-// originsHaveAll reports whether this origin has its own history, and that of the other if there is one.
+// originsHaveAll reports whether each of two origins has its own history, and this one has read the other.
 func (r *Registrar) originsHaveAll() bool {
 	_, report, inTouch := r.other()
-	return r.missedNothing() || r.hasOwnHistory() && inTouch && report.HasOwnHistory && r.standing().Read == report.Run
+	return r.hasOwnHistory() && inTouch && report.HasOwnHistory && r.standing().Read == report.Run
 }
 
 // readWatcher reports whether it has read a peer that would have heard of any new keeper, and then enough of the keepers.
@@ -97,10 +108,16 @@ func (r *Registrar) readWatcher(ctx context.Context) bool {
 	if partnerSure && report.Sole {
 		return true // this origin is its first backup, and has forgotten nothing
 	}
-	last := r.lastWatched()
+	if !partnerSure && !r.hasAllNoted() {
+		return false // any peer may have been cut off while this computer ran on
+	}
+	last, dated := r.lastWatched()
+	if !partnerSure && !dated {
+		return false
+	}
 	since := last + r.Tick // as in countStayed
 	if !partnerSure {
-		since = min(since, 0) // only a wrong clock can date that checkpoint after this start
+		since = min(since, 0)
 	}
 	watched := partnerRead && r.hasGossipedSince(ctx, at, since)
 	if !watched {
@@ -108,18 +125,20 @@ func (r *Registrar) readWatcher(ctx context.Context) bool {
 		stayed := r.stayedSince(ctx, present, since)
 		watched = len(stayed) > 0 && r.Gossip.Exchange(ctx, rpc.To(stayed[0])) == nil
 	}
-	return watched && r.readAllButTwo(ctx, r.keepersSince(r.Now()-last))
+	return watched && (r.missedNothing() || r.readAllButTwo(ctx, r.keepersSince(r.Now()-last)))
 }
 
 // lastWatched returns the node time up to which some run without this doubt knew all that was archived.
-func (r *Registrar) lastWatched() time.Duration {
+// It is not dated if that lies after this start. Unless that run is the other origin's, the clock has then been set back.
+func (r *Registrar) lastWatched() (at time.Duration, dated bool) {
 	var to int64
 	for _, c := range r.Checkpoints.All() {
 		if !c.Unwatched && c.To >= c.From {
 			to = max(to, c.To)
 		}
 	}
-	return r.nodeTime(to)
+	at = r.nodeTime(to)
+	return at, at <= 0
 }
 
 // nodeTime converts a time of the past from Unix nanoseconds.

@@ -8,6 +8,17 @@ const MaxReported = 64
 // Confer swaps the reports of a broadcast's two origins. Only they may call it, and both answer, whichever acts.
 var Confer = Method[Report, Report]{66, 16 * smallMessage, 16 * smallMessage, 4, shortTimeout, 0}
 
+// AskAssurance is for an origin that doubts its own disk. It names its run.
+var AskAssurance = Method[catalogue.RunID, Assurance]{102, smallMessage, smallMessage, 2, shortTimeout, 0}
+
+// Assurance says how far an origin can answer for the time before a run of the other one.
+type Assurance struct {
+	// Vouched says that the operator has vouched for it since that run began.
+	Vouched bool
+	// KnewKeepers says that it knew three hosts before it met that run.
+	KnewKeepers bool
+}
+
 // Report is what an origin knows of the archive that no keeper can tell the other origin.
 type Report struct {
 	_   struct{} `cbor:",toarray"`

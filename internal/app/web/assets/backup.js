@@ -25,7 +25,7 @@ function checks(backup) {
     [backup.has_source, `${standing} ${backup.has_source ? "gets a stream" : "gets no stream"} from the encoder.`],
     [backup.same_source, backup.same_source ? "It is the stream that is on air." : "It is not known to be the stream that is on air."],
     [backup.carries_rate, backup.carries_rate ? "Its upload can carry the stream." : "Its upload is too small for the stream's rate."],
-    [backup.knows_archive, backup.knows_archive ? "It has the archive's list, so stations can follow it." : "It has yet to read the archive's list."],
+    [backup.knows_archive, backup.knows_archive ? "It has the archive's list, so stations can follow it." : "It has yet to read or confirm the archive's list. If this stays, see its console."],
     [backup.in_link, backup.in_link ? "The link names both origins." : `The first origin's link does not name the backup. This one does: ${backup.link}`],
   ];
 }
