@@ -448,3 +448,13 @@ func TestAnOldCopyAmongNewKeepersAddsNothingToAnArchiveThatMayBeClosed(t *testin
 func (s *swarm) vouchNotClosed() {
 	s.await("the origin takes the operator's word", func() bool { return archive.VouchNotClosedAtOrigin(s.t.Context(), s.origin.cfg.Dir) == nil })
 }
+
+func TestAnOriginWhoseFirstStartFailedNeedsNoVouching(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.wipe()
+	must(t, archive.Begin(s.origin.cfg.Dir))
+	s.origin.start()
+	s.addThreeKeepers()
+	s.addFrame(1000)
+	s.awaitSync()
+}

@@ -123,6 +123,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After Ctrl-C, the export had a short chunk where viewers had the whole second](export-keeps-short-chunk.md)
 - [A backup that started alone numbered the show below its earlier part](export-out-of-order-after-restore.md)
 - [An export up to a chunk number went on past that chunk](export-span-overshoots.md)
+- [After a failed first start, no list was ever current](failed-first-start-is-a-long-break.md)
 - [A failed first start made the archive count as lost for good](failed-first-start.md)
 - [One keeper's failing drive broke long lists, pages and mirrors](failing-drive-breaks-lists.md)
 - [A false age took the places of admitted viewers](false-returns.md)

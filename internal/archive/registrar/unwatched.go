@@ -34,7 +34,8 @@ func (r *Registrar) mayLackRevocation() bool {
 // beginsUnwatched is false if the BootNote is whole, and no keeper can have stayed on: there were too few, or all programs restart for an upgrade.
 func (r *Registrar) beginsUnwatched() bool {
 	needsNoPeer := r.missedNothing() && (r.upgraded.Load() || !areQuorum(r.lastHeard()))
-	return !r.Fresh && (!needsNoPeer || r.hadLongBreak())
+	neverRan := r.missedNothing() && len(r.Checkpoints.All()) == 0 && len(r.Catalogue.Heads()) == 0 // the first start failed
+	return !r.Fresh && !neverRan && (!needsNoPeer || r.hadLongBreak())
 }
 
 // AfterBoot reports whether no keeper can end the origin's doubt, because its computer has restarted or is another one.
