@@ -65,6 +65,7 @@ type Origin struct {
 	records   recordQueue
 	curating  sync.Mutex
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
+	repeats   atomic.Int64           // see countRepeats
 	sealedFor atomic.Int64           // the revocations that the folder's seal allows for
 
 	dutyMu  sync.Mutex
@@ -150,7 +151,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	r.SetActing(!o.standby)
 	o.dutyMu.Unlock()
 	revocations := r.Catalogue.Revocations()
-	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.signRecords(ctx, r) }, func(ctx context.Context) { collectEditions(ctx, r) }, func(ctx context.Context) {
+	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.signRecords(ctx, r) }, func(ctx context.Context) { collectEditions(ctx, r) }, func(ctx context.Context) { o.countRepeats(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())

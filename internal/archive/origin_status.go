@@ -25,6 +25,8 @@ type OriginStatus struct {
 	registrar.Status
 	// Lost stands for ChunksLost. It is nil in place of a zero that nobody can vouch for.
 	Lost *int64 `json:"chunks_lost"`
+	// SecondsArchived is ChunksArchived with each second of the show counted once.
+	SecondsArchived int64 `json:"seconds_archived"`
 	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up, owed and safe.
 	State string `json:"state"`
 }
@@ -80,6 +82,7 @@ func (o *Origin) Status() Status {
 	if s.Origin.ChunksLost > 0 || s.Origin.LossesUnknown == 0 {
 		s.Origin.Lost = &s.Origin.ChunksLost
 	}
+	s.Origin.SecondsArchived = max(0, s.Origin.ChunksArchived-o.repeats.Load())
 	s.Origin.State = s.Origin.worst(s.CaughtUp)
 	return s
 }

@@ -30,6 +30,10 @@ func TestASegmentIsServedAfterAnotherOriginsHasTakenItsPlace(t *testing.T) {
 	if list := get("replay.m3u8").Body.String(); strings.Count(list, ".m4s") != 3 || strings.Contains(list, "\n2.") {
 		t.Fatalf("the playlist is %s", list)
 	}
+	s.await("the console counts that second once", func() bool {
+		status := s.origin.origin.Status().Origin
+		return status.ChunksArchived == 4 && status.SecondsArchived == 3
+	})
 	for name, want := range map[string]int{"2.m4s": http.StatusOK, "2.mp4": http.StatusOK, "3.m4s": http.StatusNotFound} {
 		if answer := get(name); answer.Code != want {
 			t.Errorf("%s gives %d, not %d", name, answer.Code, want)

@@ -192,7 +192,7 @@ interface BackupStatus {
 interface ArchiveAtOrigin {
   state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "owed" | "safe";
   owing?: Debtor[];
-  chunks_archived: number;
+  seconds_archived: number;
   chunks_waiting: number;
   chunks_lost: number | null;
   losses_unknown: number;

@@ -45,7 +45,8 @@ func (b *backlog) take(report rpc.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s, now := &b.state, report.Unarchived
-	if report.Run != s.Run && report.LostDisk { // the disk may also be an old copy, which has some of them
+	now.Lost, now.Dropped = now.Lost+report.Inherited.Lost, now.Dropped+report.Inherited.Dropped // only its disk has those counts too
+	if report.Run != s.Run && report.LostDisk {                                                  // the disk may also be an old copy, which has some of them
 		s.Gone.Waiting = slices.Concat(s.Gone.Waiting, without(s.Last.Waiting, now.Waiting))
 		s.Gone.Lost += max(0, s.Last.Lost-now.Lost) + max(0, s.Last.Unnamed-now.Unnamed)
 		s.Gone.Dropped += max(0, s.Last.Dropped-now.Dropped)
@@ -55,6 +56,13 @@ func (b *backlog) take(report rpc.Report) {
 		b.scanned, s.Gone.Waiting = nil, without(s.Gone.Waiting, now.Waiting)
 	}
 	s.Run, s.Last, b.version = report.Run, now, b.version+1
+}
+
+// everHeard reports whether the other origin has reported to this disk.
+func (b *backlog) everHeard() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.state.Run != 0
 }
 
 // giveUp counts the chunks that wait at the other origin as lost, until it reports them again.

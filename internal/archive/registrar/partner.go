@@ -70,6 +70,9 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	if !p.earlier || !report.Recovering && !report.Unchecked {
 		p.wholeAt = p.heardAt
 	}
+	if report.LostDisk && r.tookOverUnheard() { // nobody can tell any more
+		r.stream.feed.CountUnknown(Unknown{Other: 1})
+	}
 	r.backlog.take(report)
 	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
 	r.unconfirmed.follow(report.Run)

@@ -71,20 +71,28 @@ func (r *Registrar) Status() Status {
 	spool := r.stream.spool
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()
-	_, report, inTouch := r.other()
+	_, _, inTouch := r.other()
 	if !s.Closed {
 		s.Owing = r.debtors(inTouch)
 	}
 	s.ChunksWaiting, s.WaitingAtOther, s.Paired = waiting+atOther, atOther, r.takeoverIsSafe()
-	for _, missing := range []rpc.Missing{own, other, gone, report.Inherited} {
+	for _, missing := range []rpc.Missing{own, other, gone} {
 		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped
 	}
 	s.LossesUnknown = r.stream.feed.Unknown()
+	if r.tookOverUnheard() {
+		s.LossesUnknown++
+	}
 	chunks, files := r.unannounced.subtractFrom(r.Catalogue)
 	unconfirmed := r.unconfirmed.count()
 	s.ChunksArchived, s.FilesArchived = max(0, chunks-unconfirmed.chunks), max(0, files-unconfirmed.files)
 	s.WriteError, s.ReadError = spool.fs.Trouble(), spool.unreadable()
 	return s
+}
+
+// tookOverUnheard reports whether this is a backup that has acted, and has never heard what waited at the first origin.
+func (r *Registrar) tookOverUnheard() bool {
+	return r.Standby && r.duty.term.Load() > 0 && !r.backlog.everHeard()
 }
 
 // unarchived counts this origin's own chunks.

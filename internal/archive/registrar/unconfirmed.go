@@ -120,7 +120,7 @@ func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Che
 		if !followed[point.Run] {
 			continue
 		}
-		announced[point.Run] = point.Heads
+		announced[point.Run] = accountedFor(point)
 		for log, indexes := range point.Unfinished {
 			for _, index := range indexes {
 				unfinished[catalogue.Position{Run: log, Index: index}] = true
@@ -161,6 +161,20 @@ func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Che
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.entries, u.held, u.unreviewed = entries, held, tally{u.unreviewed.chunks - reviewed.chunks, u.unreviewed.files - reviewed.files}
+}
+
+// accountedFor returns the entries that a checkpoint calls either archived or unfinished. A full list of
+// unfinished entries has only the first ones, so it says nothing of those that follow.
+func accountedFor(point catalogue.Checkpoint) catalogue.Heads {
+	if len(slices.Concat(slices.Collect(maps.Values(point.Unfinished))...)) < maxUnfinished {
+		return point.Heads
+	}
+	heads, last := maps.Clone(point.Heads), slices.Max(slices.Collect(maps.Keys(point.Unfinished)))
+	maps.DeleteFunc(heads, func(log uint64, _ uint32) bool { return log > last })
+	if heads[last] > 0 {
+		heads[last] = min(heads[last], slices.Max(point.Unfinished[last]))
+	}
+	return heads
 }
 
 // sample returns some of the entries that were not signed by the run given.

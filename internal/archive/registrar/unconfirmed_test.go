@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -68,5 +69,23 @@ func TestAnOriginCountsNoEntryThatTheOtherHasLeftUnfinished(t *testing.T) {
 				t.Errorf("with %d entries unfinished, %d are left out (the other origin was heard: %v)", left, got, heard)
 			}
 		}
+	}
+}
+
+func TestNoEntryCountsThatACheckpointHadNoRoomToCallUnfinished(t *testing.T) {
+	const entries = maxUnfinished + 20
+	run := newOriginRun(t, 0, time.Now())
+	var theirs unannounced
+	for index := range uint32(entries) {
+		run.addAs(fmt.Sprint(index), byte(index))
+		at := catalogue.Position{Run: run.log, Index: index}
+		_, e := run.Catalogue.At(at)
+		theirs.add(at, e, false)
+	}
+	var u unconfirmed
+	u.follow(archived.RunOf(run.log))
+	u.review(run.Catalogue, []catalogue.Checkpoint{{Run: archived.RunOf(run.log), Heads: catalogue.Heads{run.log: entries}, Unfinished: theirs.unfinished()}}, new(unannounced))
+	if got := u.count().files; got != entries {
+		t.Errorf("of %d unfinished entries, %d are left out", entries, got)
 	}
 }

@@ -75,12 +75,12 @@ export function showArchive(archive) {
     progress.value = 0;
     return;
   }
-  const chunks = origin.chunks_archived + origin.chunks_waiting + missing(origin);
+  const chunks = origin.seconds_archived + origin.chunks_waiting + missing(origin);
   write({
     // Until it has caught up, the origin may lack entries that keepers have.
     "archived": archive.caught_up
-      ? `${count(origin.chunks_archived)} of ${plural(chunks, "second")} archived`
-      : `At least ${plural(origin.chunks_archived, "second")} archived`,
+      ? `${count(origin.seconds_archived)} of ${plural(chunks, "second")} archived`
+      : `At least ${plural(origin.seconds_archived, "second")} archived`,
     "waiting": count(origin.chunks_waiting),
     "files": count(origin.files_archived) + (archive.caught_up ? "" : " or more"),
     "keepers": count(archive.keepers),
@@ -88,5 +88,5 @@ export function showArchive(archive) {
     "archive-size": bytes(archive.bytes),
     "free": bytes(origin.free_bytes),
   });
-  progress.value = origin.chunks_archived / Math.max(1, chunks);
+  progress.value = origin.seconds_archived / Math.max(1, chunks);
 }

@@ -130,7 +130,13 @@ async function findShow() {
     if (first) {
       firstMs = Date.parse(first.time);
       const doubt = may_be_short ? TOO_FEW : "";
-      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim() });
+      const describe = (/** @type {number} */ seconds) => write({ "show-detail": `About ${roughly(seconds)}, from ${utc(first.time)} UTC. ${doubt}`.trim() });
+      describe(total);
+      // The list has a second twice if two origins or telescopes brought it. The replay's own count takes longer to get.
+      const offered = find("show-detail", HTMLElement).textContent;
+      request("/archive/show", FOR_THE_LIST).then(({ chunks }) => {
+        if (chunks && find("show-detail", HTMLElement).textContent === offered) describe(chunks);
+      }, () => null);
       sayCoverage(listing);
       return reachedMs ? play() : show({ play: true });
     }
