@@ -132,17 +132,17 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	if k == nil {
 		return nil
 	}
+	k.Network.Learnt = p.KnownKeepers
+	own := ownSource(k.Node, k.Store())
+	own.Remote.Served = &p.served
+	p.own.Store(&own)
 	if p.pledge.Limits().Off {
 		p.pause(ctx, k, sameFolder)
 		return nil
 	}
-	k.Network.Learnt = p.KnownKeepers
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	return k.Run(ctx, func(ctx context.Context) {
-		own := ownSource(k.Node, k.Store())
-		own.Remote.Served = &p.served
-		p.own.Store(&own)
 		p.keeper.Store(k)
 		for p.waitUnlessOff(ctx, k.Tick/3) {
 			if p.checkInTurn(sameFolder, p.cfg.checkDir) != nil || p.pledge.Limits().Off {
@@ -167,7 +167,7 @@ func (p *Peer) pause(ctx context.Context, k *keeper.Keeper, sameFolder func() er
 	held := Status{Keeper: new(k.Status())}
 	held.fill(k.Node)
 	held.Keepers, held.CaughtUp = 0, false // it hears from nobody
-	k.Endpoint.Close()
+	defer k.Endpoint.Close()               // it takes no calls, and makes only those of the owner's own requests
 	p.paused.Store(&held)
 	defer p.paused.Store(nil)
 	for wait.For(ctx, k.Tick/3) && p.pledge.Limits().Off && p.checkInTurn(sameFolder, p.cfg.checkDir) == nil {
@@ -277,6 +277,9 @@ func (p *Peer) warn(s keeper.Status) {
 // keeper's index is empty, so the client is used until that keeper has synced with another.
 func (p *Peer) source(ctx context.Context) (httpSource, error) {
 	if k := p.keeper.Load(); k != nil && (k.Freshness.Synced() || k.Catalogue.Totals().Items > 0) {
+		return *p.own.Load(), nil
+	}
+	if held := p.paused.Load(); held != nil && held.Items > 0 {
 		return *p.own.Load(), nil
 	}
 	p.mu.Lock()

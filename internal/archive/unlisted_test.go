@@ -15,7 +15,6 @@ import (
 	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
-	"umbra/lab/knownbug"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -170,9 +169,10 @@ func TestAKeeperRetiresWithAnUploadThatHasNoEntryNoWarrantAndTooFewHolders(t *te
 		status := leaving.peer.Status().Keeper
 		return status.Retired || status.Stuck && status.Unlisted > 0
 	})
-	var stuck error
-	if !leaving.peer.Status().Keeper.Retired {
-		stuck = errors.New("nobody takes the shelf")
+	if leaving.peer.Status().Keeper.Retired {
+		t.Fatal("it gave the shelf up, though nobody can say that no entry lists it")
 	}
-	knownbug.Open(t, "A keeper cannot finish retiring if it has an unlisted upload from a revoked station or an earlier umbra, and one of that upload's holders is gone.", stuck)
+	u.origin.start()
+	u.vouch()
+	u.awaitRetired(leaving)
 }

@@ -49,6 +49,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Authorising a station could fail while an origin started on a copied folder](authorise-races-the-seal.md)
 - [`authorise` made a station file for a revoked name](authorise-takes-a-revoked-name.md)
 - [A backlog that the origin itself held back passed for live](backlog-held-by-budget.md)
+- [An abandoned upload kept new files out for 14 days](abandoned-upload-keeps-files-out.md)
 - [A stalled encoder's backlog passed for live](backlog-passes-for-live.md)
 - [Waiting chunks stayed unarchived for 20 s after their keepers had returned](backlog-waits-for-returned-keepers.md)
 - [Waiting seconds are held up by keepers that have changed address](backlog-waits-on-moved-keepers.md)
@@ -62,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Copies in the origin's building counted for repair and `verify`](building-counts-among-five.md)
 - [Keepers in the origin's building counted as three hosts](building-counts-as-three-hosts.md)
 - [Viewers with no processor time to spare do not catch up](busy-processors.md)
+- [The Archive card and page counted chunks as seconds](chunks-counted-as-seconds.md)
 - [`close` forgot a silent origin, or waited for a dead one for ever](close-and-the-other-origin.md)
 - [`close` withdrew every file at an origin of the last release](close-at-an-earlier-origin.md)
 - [`close` cut off an upload](close-cuts-off-an-upload.md)
@@ -157,6 +159,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's sequence went back after a restart with the clock set back](gateway-sequence-falls.md)
 - [A gateway's players skipped to the next keyframe at a takeover](gateway-skips-at-takeover.md)
 - [Gateways disagree after a split in which an origin restarted](gateways-disagree-after-split.md)
+- [Halves kept a file on one whole copy, and its holder from retiring](halves-keep-out-whole-copies.md)
+- [A keeper at its cap forgot that it had retired, and ignored its own disk](keeper-at-cap-forgets.md)
+- [A backup that was started late said that nothing was lost](late-backup-counts-no-loss.md)
 - [A keeper with damaged settings and a linked archive deleted its shelves](linked-archive-measured-empty.md)
 - [An old copy added files to a closed archive](old-copy-adds-to-closed-archive.md)
 - [The next broadcast moved the owner's photos off the archive's drive](owners-files-set-aside.md)
@@ -169,13 +174,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A paused camera's first seconds after a reopening were in no list](paused-camera-loses-on-air-seconds.md)
 - [A recording went into another broadcast's archive](recording-goes-to-another-broadcast.md)
 - [A backup that was called ready refused the stations](ready-backup-refuses-after-vouching.md)
+- [Replacing both origins in turn forgot lost seconds](replaced-origins-forget-losses.md)
 - [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
+- [Adding again made extra copies permanent](rerun-binds-extra-copies.md)
 - [A watch that was started while the line was down did not look at its folders](restarted-watch-is-blind.md)
 - [A telescope in reserve filled only part of a hole](reserve-leaves-part-of-a-hole.md)
 - [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
 - [A sender deleted seconds that it had recorded before the end](sender-deletes-held-seconds.md)
 - [A sender did not notice that files had vanished](sender-misses-vanished-seconds.md)
 - [A slow disk held a sender's stream below real time](slow-disk-holds-the-sender-back.md)
+- [A keeper could not retire from a read-only drive with a damaged shelf](retire-stuck-on-lost-manifest.md)
+- [A keeper could never retire with an upload that nobody takes](retire-stuck-on-unwarranted-upload.md)
+- [Two keepers that retired together blocked each other](retiring-keepers-block-each-other.md)
+- [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
+- [`--retire` did nothing after it had been called off once](second-retire-does-nothing.md)
 - [An old disk believed peers that were off or cut off](snapshot-believes-cut-off-peers.md)
 - [A snapshot published a withdrawn file](snapshot-publishes-withdrawn-file.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
@@ -433,6 +445,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tests raced an origin's start, and a dial's timeout](tests-raced-a-start-and-a-dial.md)
 - [Two keepers together can leave a file out of a list](two-keepers-shorten-a-list.md)
 - [The replay changed between two senders of one telescope every second](two-senders-take-turns.md)
+- [Unfinished entries beyond a checkpoint's list counted as archived](unfinished-entries-beyond-the-list.md)
 - [One freeze left a confirmed correction with "order unknown"](unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)
 - [A data folder below a folder of mode 711 could not be used](unlistable-parent.md)

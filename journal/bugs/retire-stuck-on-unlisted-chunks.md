@@ -10,7 +10,7 @@
 
 **Other options and wrong turns.** The origin could have sent a warrant with each chunk. That would not have helped with chunks that are already stored, and would still have lost the header. Opening `HoldChunk` to keepers would have let one of them take the only slot from the origin.
 
-**Still open.** An unlisted upload of a revoked station, or from before warrants, has no proof if one of its three holders is gone. Taking it would let a hostile keeper store its own bytes again, and deleting it could lose a file whose entry is out of reach. TestAKeeperRetiresWithAnUploadThatHasNoEntryNoWarrantAndTooFewHolders is expected to fail.
+**Still open.** An unlisted upload of a revoked station, or from before warrants, has no proof if one of its three holders is gone. Taking it would let a hostile keeper store its own bytes again, and deleting it could lose a file whose entry is out of reach. [A later fix](retire-stuck-on-unwarranted-upload.md) asks the origin.
 
 Both were tried, and each lets that keeper retire. With the first, TestAKeeperCannotStoreBytesOfItsOwnOnAnother fails. With the second, TestKeepersRetireWithAShelfThatNoEntryLists
 is left with no copy, and the model in TestNoOrderOfEventsDeletesAnArchivedShelf loses an archived shelf. A warrant that the origin signs as it asks for an ack would outlast a revocation.

@@ -26,7 +26,6 @@ type savedSettings struct {
 	KeepFlag   lastFlag[int64]     `json:"keep_flag,omitzero"`
 	CapFlag    lastFlag[int64]     `json:"monthly_cap_flag,omitzero"`
 	SaveFlag   lastFlag[bool]      `json:"save_data_flag,omitzero"`
-	RetireFlag lastFlag[bool]      `json:"retire_flag,omitzero"`
 	// These are set when a value stands in for one that was lost, until the owner chooses again.
 	UploadLost bool `json:"max_upload_lost,omitempty"`
 	KeepLost   bool `json:"keep_lost,omitempty"`
@@ -91,11 +90,7 @@ func (s *savedSettings) start(cfg Config) choices {
 	if s.SaveFlag.holds(cfg.SaveData) {
 		now.SaveData = *cfg.SaveData
 	}
-	if !cfg.Retire {
-		s.RetireFlag = lastFlag[bool]{}
-	} else if s.RetireFlag.holds(&cfg.Retire) {
-		now.Retiring = true
-	}
+	now.Retiring = now.Retiring || cfg.Retire // that flag is a command, and no setting, so it holds whenever it is given
 	return now
 }
 
@@ -125,7 +120,7 @@ func pledge(bytes int64) choice {
 	return func(now *choices, s *savedSettings) {
 		now.Keep, now.Retiring = bytes, false
 		s.Keep, s.Retiring = bytes, false
-		s.KeepFlag.Overruled, s.RetireFlag.Overruled, s.KeepLost = true, true, false
+		s.KeepFlag.Overruled, s.KeepLost = true, false
 	}
 }
 

@@ -35,7 +35,8 @@ func TestTheLaterChoiceHolds(t *testing.T) {
 		"lending again with a flag":      {[]any{keep(gb), choice(retirement), keep(2 * gb), Config{}}, choices{Keep: 2 * gb}},
 		"lending again on the page":      {[]any{keep(gb), choice(retirement), keep(gb), pledge(gb), keep(gb)}, choices{Keep: gb}},
 		"--retire after the page":        {[]any{keep(gb), pledge(5 * gb), retire}, choices{Keep: 5 * gb, Retiring: true}},
-		"the page after --retire":        {[]any{retire, pledge(5 * gb), retire}, choices{Keep: 5 * gb}},
+		"the page after --retire":        {[]any{retire, pledge(5 * gb), keep(gb)}, choices{Keep: 5 * gb}},
+		"--retire once more":             {[]any{retire, pledge(5 * gb), retire}, choices{Keep: 5 * gb, Retiring: true}},
 		"--retire that was interrupted":  {[]any{keep(gb), retire, keep(gb)}, choices{Keep: gb}},
 		"--retire that has been through": {[]any{keep(gb), retire, choice(retirement), keep(gb)}, choices{Keep: gb, Retiring: true}},
 	} {

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
+	"umbra/internal/base/disk"
 )
 
 // repairDamaged heals a damaged shelf or half from the other keepers. If that fails and
@@ -16,12 +17,26 @@ func (k *repairer) repairDamaged(ctx context.Context, id store.ID) bool {
 	err := k.rewrite(ctx, id)
 	if err == nil {
 		k.Log.Info("mended a damaged shelf", "shelf", id)
-	} else if abandoned := k.guard.Unacknowledged(id) && !k.listed(id); !abandoned && k.excess() <= 0 || !k.handOver(ctx, id, false) {
+	} else if abandoned := k.guard.Unacknowledged(id) && !k.listed(id); !abandoned && k.excess() <= 0 || !k.handOverDamaged(ctx, id, err) {
 		k.Log.Debug("cannot mend a damaged shelf yet", "shelf", id, "err", err)
 		return false
 	}
 	k.damaged.Add(1)
 	return true
+}
+
+// handOverDamaged takes the reason for which the copy could not be mended.
+func (k *repairer) handOverDamaged(ctx context.Context, id store.ID, unmended error) bool {
+	attempt := k.guard.Begin(id)
+	defer attempt.Close()
+	if disk.ReadOnly(unmended) {
+		attempt.KeepFile()
+	}
+	done := k.handOverIn(ctx, attempt, id, false)
+	if k.pledge.Retiring.Load() {
+		k.stuck.Store(!done)
+	}
+	return done
 }
 
 func (k *repairer) rewrite(ctx context.Context, id store.ID) error {

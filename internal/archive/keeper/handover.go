@@ -37,6 +37,9 @@ func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 func (k *repairer) makeRoom(ctx context.Context, id store.ID) bool {
 	attempt := k.guard.Begin(id)
 	defer attempt.Close()
+	if attempt.Delete(placement.Quorum, nil) == nil {
+		return true // it was never acknowledged, so it needs no proofs
+	}
 	s, ok := k.viewCopy(id)
 	if !ok {
 		return false
@@ -54,6 +57,11 @@ func (k *repairer) makeRoom(ctx context.Context, id store.ID) bool {
 func (k *repairer) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 	attempt := k.guard.Begin(id)
 	defer attempt.Close()
+	return k.handOverIn(ctx, attempt, id, surplus)
+}
+
+// handOverIn is handOver within an attempt that the caller has begun.
+func (k *repairer) handOverIn(ctx context.Context, attempt *deletion.Attempt, id store.ID, surplus bool) bool {
 	if attempt.Delete(placement.Quorum, nil) == nil {
 		return true // it was never acknowledged, so it needs no proofs
 	}
@@ -72,6 +80,14 @@ func (k *repairer) handOver(ctx context.Context, id store.ID, surplus bool) bool
 		return k.handOverHalf(ctx, attempt, s, h.Kind, least, surplus)
 	}
 	k.handOverWhole(ctx, attempt, s, wanted, surplus)
+	if attempt.Delete(least, s.halves) == nil {
+		return true
+	}
+	// Nobody takes it. If it is an upload that was never archived, its station has not been told that it is safe.
+	if s.signed != nil || !k.pledge.Retiring.Load() || k.isWaitingChunk(id) || !k.hasCurrentList(ctx) {
+		return false
+	}
+	attempt.NoteCurrent()
 	return attempt.Delete(least, s.halves) == nil
 }
 
@@ -85,10 +101,14 @@ func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt,
 	if surplus {
 		s.present = placement.Only(s.present, s.policy.Roomy)
 	}
-	avoid := s.with(nil).Without(k.Self).HalfKeepers()
+	halfKeepers := s.with(nil).Without(k.Self).HalfKeepers()
+	var tried []*placement.Keeper
 	// Holders that fail the full proof are replaced, once.
 	for range 2 {
-		holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
+		holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: slices.Concat(tried, halfKeepers)})...)
+		if !surplus && len(halfKeepers) > 0 { // their hosts are used only for a quorum
+			holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: placement.Quorum - len(placement.Distinct(holders)), Seeds: holders, Avoid: tried})...)
+		}
 		if len(placement.Distinct(holders)) < placement.Quorum {
 			return // deletion is impossible, so do not make the others read their copies
 		}
@@ -96,7 +116,7 @@ func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt,
 		if len(proved) == len(holders) {
 			return
 		}
-		holders, avoid = proved, append(avoid, holders...)
+		holders, tried = proved, append(tried, holders...)
 	}
 }
 

@@ -84,6 +84,7 @@ type Keeper struct {
 	waiting    waitingChunks
 	warrants   warrants
 	self       self
+	uploaders  sync.Map     // the rpc.Contact that sent each unacknowledged shelf
 	retired    atomic.Bool  // it holds nothing, has passed its catalogue on, and has told the others so
 	unlisted   atomic.Int64 // shelves that must go, and have no entry here
 	stuck      atomic.Bool  // the last hand-over failed
@@ -131,6 +132,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.warrants.load(cfg.FS)
+	k.recallRetired()
 	k.Added = k.added
 	k.noteOriginMachine()
 	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)

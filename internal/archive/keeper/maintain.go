@@ -58,6 +58,7 @@ func (k *repairer) maintain(ctx context.Context) {
 			k.store.Sweep(crowdedTime) // a stalled upload is no reason to stay over the pledge
 		}
 		k.guard.Sweep()
+		k.forgetUploaders()
 		started := task.Now(ctx)
 		jobs := k.survey()
 		rest := max(k.Ticks(1)/3, surveyRestFactor*min(task.Since(ctx, started), k.Ticks(1)/20))

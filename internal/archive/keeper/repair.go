@@ -64,8 +64,9 @@ func (k *repairer) repair(ctx context.Context, j placement.RepairJob) bool {
 	takers := s.policy.Takers(s.present)
 	plan := s.policy.Plan(known, takers, k.uploader.Choose)
 	known.Halves = slices.Concat(known.Halves, plan.Halves)
+	avoid := slices.DeleteFunc(s.policy.Avoided(known, takers), func(other *placement.Keeper) bool { return placement.OnHostOf(other, plan.Wholes) })
 	added := k.copyTo(ctx, s, upload.Upload{
-		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Avoided(known, takers),
+		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: avoid,
 	})
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"umbra/internal/archive/placement"
@@ -24,22 +25,64 @@ const (
 
 // roomRequest asks for so many bytes to be free.
 type roomRequest struct {
+	from  rpc.Contact
 	bytes int64
 	made  chan bool // gets whether they are
 }
 
-// belowQuorumWithout reports whether a listed shelf is on too few hosts, leaving out a keeper that may be handing it over.
-func (k *Keeper) belowQuorumWithout(sender identity.Key, id store.ID) bool {
+// belowQuorumWithout reports whether too few hosts will keep a listed shelf, leaving out a keeper that may be handing it over.
+// Others may be handing it over too, and those refuse an audit.
+func (k *Keeper) belowQuorumWithout(ctx context.Context, sender identity.Key, id store.ID) bool {
+	if !k.listed(id) {
+		return false
+	}
+	ctx, cancel := task.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	others := placement.Only(k.otherHolders(id), func(other *placement.Keeper) bool { return other.Key != sender })
-	return k.listed(id) && len(placement.Distinct(others)) < placement.Quorum
+	staying := checkUntilEnough(ctx, others, placement.Quorum, func(other *placement.Keeper) error {
+		if _, err := rpc.Prove.Call(ctx, k.Endpoint, rpc.To(other), rpc.Challenge{Piece: rpc.PieceRef{Shelf: id}}); errors.Is(err, rpc.ErrBusy) {
+			return err
+		}
+		return nil
+	})
+	return len(placement.Distinct(staying)) < placement.Quorum
+}
+
+// noteUploader remembers who has sent a shelf that no entry lists yet.
+func (k *Keeper) noteUploader(id store.ID, from rpc.Contact) {
+	if k.guard.Unacknowledged(id) {
+		k.uploaders.Store(id, from)
+	}
+}
+
+func (k *Keeper) forgetUploaders() {
+	for id := range k.uploaders.Range {
+		if !k.guard.Unacknowledged(id.(store.ID)) {
+			k.uploaders.Delete(id)
+		}
+	}
+}
+
+// abandoned returns the uploads that nobody has asked to have acknowledged, though they came long enough ago. It leaves out
+// those of the program that wants the room, so that a file which is too large does not push out its own beginning.
+func (k *repairer) abandoned(input placement.RepairInput, asker rpc.Contact) (found []placement.HeldShelf) {
+	now, pace := k.Now(), k.pace()
+	k.withQueue(func(queue *placement.RepairQueue) {
+		for _, held := range input.Sound {
+			if from, _ := k.uploaders.Load(held.ID); held.Unacknowledged && !held.Listed && from != asker && queue.MayEvict(now, pace, held.ID) {
+				found = append(found, held)
+			}
+		}
+	})
+	return found
 }
 
 // beginInPlaceOfExtras is store.Begin for a keeper that must make room first.
-func (k *Keeper) beginInPlaceOfExtras(ctx context.Context, m store.Manifest) ([]bool, error) {
+func (k *Keeper) beginInPlaceOfExtras(ctx context.Context, from rpc.Contact, m store.Manifest) ([]bool, error) {
 	ctx, cancel := task.WithTimeout(ctx, roomWait)
 	defer cancel()
 	for {
-		request := roomRequest{store.FileBytes(m.Size()), make(chan bool, 1)}
+		request := roomRequest{from, store.FileBytes(m.Size()), make(chan bool, 1)}
 		if !task.Send(ctx, k.roomWanted, request) {
 			return nil, rpc.ErrBusy
 		}
@@ -61,17 +104,18 @@ func (k *repairer) answerRoomRequests(ctx context.Context) {
 		if !ok {
 			return
 		}
-		task.Send(ctx, request.made, k.dropExtras(ctx, request.bytes))
+		task.Send(ctx, request.made, k.dropExtras(ctx, request.from, request.bytes))
 	}
 }
 
-// dropExtras gives up extra copies until so many bytes are free. It stops as soon as the rest would not be enough.
-func (k *repairer) dropExtras(ctx context.Context, bytes int64) bool {
+// dropExtras gives up extra copies, and then abandoned uploads, until so many bytes are free. It stops as soon as the rest would not be enough.
+func (k *repairer) dropExtras(ctx context.Context, asker rpc.Contact, bytes int64) bool {
 	missing := func() int64 {
 		used, free := k.store.Usage()
 		return max(bytes-free, bytes+used-k.shelfLimit())
 	}
-	extras, left := k.repairInput().Extras(), int64(0)
+	input := k.repairInput()
+	extras, left := slices.Concat(input.Extras(), k.abandoned(input, asker)), int64(0)
 	for _, held := range extras {
 		left += held.Bytes
 	}

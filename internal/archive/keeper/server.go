@@ -207,10 +207,11 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 		k.store.Sweep(crowdedTime)
 		have, err = k.store.Begin(m)
 	}
-	if errors.Is(err, store.ErrFull) && (why == nil || k.belowQuorumWithout(from.Key, id)) {
-		have, err = k.beginInPlaceOfExtras(ctx, m)
+	if errors.Is(err, store.ErrFull) && (why == nil || k.belowQuorumWithout(ctx, from.Key, id)) {
+		have, err = k.beginInPlaceOfExtras(ctx, from, m)
 	}
 	k.guard.NoteUpload(id)
+	k.noteUploader(id, from)
 	if err == nil && !k.listed(id) && k.warranted(id, offer.Warrant) {
 		k.warrants.add(id, offer.Warrant)
 	}

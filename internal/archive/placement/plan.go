@@ -109,7 +109,13 @@ func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 		return added
 	}
 	// Room on steady keepers is scarce, so prefer the others.
-	v.Present += add(v.Short, takers.sleepers, takers.all)
+	added := add(v.Short, takers.sleepers, takers.all)
+	if v.Present += added; v.Present < Quorum && len(s.Halves) > 0 {
+		// A quorum of whole copies comes before giving each part a host of its own.
+		taken = slices.Concat(Only(s.Holders, p.Expected), plan.Wholes)
+		add(min(v.Short-added, Quorum-v.Present), takers.all)
+		return plan
+	}
 	if v.Cover == 0 && p.Copies < uncoveredCopies {
 		add(uncoveredCopies-v.Present, takers.idle)
 	}
@@ -165,7 +171,7 @@ func halve(s Shelf, have hostCount, candidates, taken []*Keeper, draw ChooseFunc
 	return halves
 }
 
-// Taken returns the keepers that have the shelf or a half of it. Their hosts are given no more of it.
+// Taken returns the keepers that have the shelf or a half of it. Their hosts are given no more of it, unless it lacks a quorum.
 func (p Policy) Taken(s Shelf) []*Keeper { return Only(s.keepers(), p.Expected) }
 
 // Avoided returns the keepers whose hosts repair gives nothing of the shelf.

@@ -131,6 +131,12 @@ func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 	return 0
 }
 
+// MayEvict reports whether an upload has gone without an ack for so long that it may give way to another.
+func (a *RepairQueue) MayEvict(now time.Duration, pace RepairPace, id store.ID) bool {
+	t := a.tasks[id]
+	return t != nil && t.need.Kind == Forget && now-t.since >= pace.Settle
+}
+
 // repairWait is short for a shelf that is on three hosts or fewer. For any other, it waits for gossip to
 // show copies that already exist. Policy decides whether a silent holder is replaced at all.
 func (t *repairTask) repairWait(now time.Duration, pace RepairPace) time.Duration {

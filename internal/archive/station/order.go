@@ -69,9 +69,13 @@ func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client
 	for _, old := range entries {
 		entry := s.newEntry(old.Files)
 		for _, shelf := range old.Shelves {
-			hosts := placement.Distinct(copies[shelf.ID])
+			// Whoever an entry names keeps its copy for good, so the same hosts are named again if they can be.
+			named := placement.Only(copies[shelf.ID], func(k *placement.Keeper) bool {
+				return slices.ContainsFunc(shelf.Holders, func(h catalogue.Holder) bool { return h.Key == k.Key })
+			})
+			hosts := placement.Distinct(slices.Concat(named, copies[shelf.ID]))
 			shelf.Holders = nil
-			for _, k := range hosts[:min(len(hosts), catalogue.MaxHolders)] {
+			for _, k := range hosts[:min(len(hosts), placement.Quorum)] {
 				shelf.Holders = append(shelf.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
 			}
 			entry.Shelves = append(entry.Shelves, shelf)

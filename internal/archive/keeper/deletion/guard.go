@@ -131,9 +131,11 @@ func (g *Guard) staying(id store.ID) error {
 // that copy to nobody, so two keepers never count on each other. Accept is safe
 // for concurrent use; the other methods are for one goroutine.
 type Attempt struct {
-	guard *Guard
-	id    store.ID
-	half  *store.HeldHalf // nil for a whole copy
+	guard     *Guard
+	id        store.ID
+	half      *store.HeldHalf // nil for a whole copy
+	keepsFile bool            // see KeepFile
+	current   bool            // see NoteCurrent
 
 	mu        sync.Mutex
 	challenge rpc.FullChallenge
@@ -160,6 +162,13 @@ func (g *Guard) Half(id store.ID) (store.HeldHalf, bool) {
 	h, ok := g.cfg.Halves.Of(id)
 	return h, ok && !g.cfg.Listed(id)
 }
+
+// KeepFile is for a retiring keeper whose drive takes no writes. Delete then only stops counting the copy. That destroys nothing,
+// so proofs count even if the copy is too damaged to check them against. It must come before any proof.
+func (a *Attempt) KeepFile() { a.keepsFile = a.guard.cfg.Retiring() }
+
+// NoteCurrent says that the catalogue has all that had been archived at some moment since the attempt began.
+func (a *Attempt) NoteCurrent() { a.current = true }
 
 // Close ends the attempt, whether or not the copy was deleted.
 func (a *Attempt) Close() {
@@ -188,7 +197,8 @@ func (a *Attempt) Accept(from *placement.Keeper, proof rpc.FullProof) error {
 	a.mu.Lock()
 	challenge := a.challenge
 	a.mu.Unlock()
-	if err := a.check(challenge.Nonce, from.Key, proof); err != nil {
+	err := a.check(challenge.Nonce, from.Key, proof)
+	if err != nil && !(errors.Is(err, store.ErrDamaged) && a.keepsFile) {
 		return err
 	}
 	a.mu.Lock()
@@ -207,7 +217,7 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	defer a.mu.Unlock()
 	c := Case{
 		Half: a.half != nil, Listed: g.cfg.Listed(a.challenge.Shelf), Unacknowledged: g.marks.has(a.id),
-		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(),
+		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(), Current: a.current,
 		Nameless: g.cfg.Halves.Nameless(a.id), Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
 	}
 	for _, h := range halves {
@@ -218,8 +228,11 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	if !Allows(c) {
 		return errNotAllowed
 	}
-	err := g.cfg.Store.Drop(a.id)
-	if disk.ReadOnly(err) && g.cfg.Retiring() { // the owner is waiting to hear that the drive can go
+	var err error
+	if !a.keepsFile {
+		err = g.cfg.Store.Drop(a.id)
+	}
+	if a.keepsFile || disk.ReadOnly(err) && g.cfg.Retiring() { // the owner is waiting to hear that the drive can go
 		err = g.cfg.Store.Abandon(a.id)
 	}
 	if err != nil {

@@ -38,6 +38,9 @@ type Case struct {
 	Named bool
 	// Released says that the keeper's owner has retired it, or lowered its pledge below what it holds.
 	Released bool
+	// Current says that the keeper has had a current list since it last promised the copy. A shelf that this lacks
+	// is not archived, and cannot come to be on the strength of this copy.
+	Current bool
 	// Hosts is how many hosts must have a whole copy. The rule raises it to placement.Quorum.
 	Hosts int
 	// OtherHalves are the keepers that claim halves of other kinds.
@@ -57,7 +60,7 @@ type Proof struct {
 
 // Allows reports whether the copy may be deleted.
 func Allows(c Case) bool {
-	if (c.Unacknowledged || c.Nameless && c.Released) && !c.Listed {
+	if (c.Unacknowledged || (c.Nameless || c.Current) && c.Released) && !c.Listed {
 		return true // nobody counts on it
 	}
 	if c.Age > MaxProofAge || c.Named && !c.Released {
