@@ -64,14 +64,31 @@ func (d Dir) path(name string) string { return filepath.Join(string(d), filepath
 
 func (d Dir) OpenFile(name string, flag int) (File, error) {
 	f, err := os.OpenFile(d.path(name), flag, 0o600)
+	if flag&os.O_CREATE != 0 && d.remadeFolderOf(name, err) {
+		f, err = os.OpenFile(d.path(name), flag, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
-func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
-func (d Dir) Remove(name string) error     { return os.Remove(d.path(name)) }
+func (d Dir) Rename(from, to string) error {
+	err := os.Rename(d.path(from), d.path(to))
+	if d.remadeFolderOf(to, err) {
+		err = os.Rename(d.path(from), d.path(to))
+	}
+	return err
+}
+
+// remadeFolderOf makes a file's folder again if err says that it has gone, since cleaning programs remove empty ones.
+// It never makes the Dir itself, whose drive may be away.
+func (d Dir) remadeFolderOf(name string, err error) bool {
+	folder := path.Dir(name)
+	return errors.Is(err, fs.ErrNotExist) && folder != "." && d.Mkdir(folder) == nil && d.SyncDir(path.Dir(folder)) == nil
+}
+
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
 
 func (d Dir) Mkdir(name string) error {
 	if name == "." {
