@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -113,4 +115,30 @@ func TestAKeeperThatStartsOnACopyBelowItsDriveNeitherUsesNorRetiresIt(t *testing
 	wasMountedAt(t.TempDir())
 	keeper.startAgain()
 	eventually(t, "the keeper to use shelves that were moved off their drive", forgotDrive)
+}
+
+func TestAnOriginDoesNotForgetWhatWaitsOnADriveThatIsAway(t *testing.T) {
+	t.Parallel()
+	drive, err := os.MkdirTemp("/dev/shm", "umbra-test")
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(drive) })
+	data := t.TempDir()
+	must(t, os.Symlink(drive, filepath.Join(data, "archive")))
+	origin, in := stoppedOrigin(t, data)
+	must(t, os.Remove(in("archive")))
+	must(t, os.Mkdir(in("archive"), 0o700))
+
+	without := start(t, nodeCommand(t, "origin", "--data", data, "--rtmp", "off"))
+	eventually(t, "a refusal or a start", func() bool { return without.exited() || without.stdout.String() != "" })
+	if said := without.stderr.String(); !strings.Contains(said, "not mounted") {
+		t.Fatalf("it started without its drive: %s", said)
+	}
+
+	must(t, os.Remove(in("drive.json")))
+	origin = origin.restart()
+	eventually(t, "the loss to be called unknown", func() bool {
+		var status json.RawMessage
+		origin.getJSON("/status", &status)
+		return regexp.MustCompile(`"losses_unknown": ?1`).Match(status)
+	})
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
-	"umbra/internal/app/viewer"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -106,7 +106,7 @@ func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
 	if err := refuseOtherFlags(cmd, "data", "json"); err != nil {
 		return err
 	}
-	if _, err := viewer.ArchiveMountPoint(data); err != nil {
+	if _, err := daemon.ArchiveMountPoint(data); err != nil {
 		return err
 	}
 	damaged := 0

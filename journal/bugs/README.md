@@ -13,8 +13,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
+- [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
+- [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)
 - [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)
 - [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
 - [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)

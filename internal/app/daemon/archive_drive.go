@@ -1,4 +1,4 @@
-package viewer
+package daemon
 
 import (
 	"errors"
@@ -9,30 +9,32 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/base/disk/drive"
+	"umbra/internal/base/secret"
 )
 
 // driveFile is there only if the archive's folder is on another drive than the data folder.
 const driveFile = "drive.json"
 
-var errNotMounted = errors.New("its drive is not mounted")
+// ErrNotMounted is wrapped by the error for an archive whose drive is away.
+var ErrNotMounted = errors.New("its drive is not mounted")
 
 type driveRecord struct {
 	MountPoint string `json:"mount_point"`
 }
 
-// archiveDrive tells a drive that is not mounted from one that is new: both may leave an empty folder, but on different mounts.
-// Only the keeper's own task uses it.
-type archiveDrive struct {
-	dir   *datadir.Dir
+// ArchiveDrive tells a drive that is not mounted from one that is new: both may leave an empty folder, but on different mounts.
+// It is not safe for concurrent use.
+type ArchiveDrive struct {
+	Dir   *datadir.Dir
 	noted string // the mount point that driveFile stands for
 }
 
-// check fails while the data folder's drive or the archive's is away.
-func (a *archiveDrive) check() error {
-	if err := a.dir.Check(); err != nil {
+// Check fails while the data folder's drive or the archive's is away.
+func (a *ArchiveDrive) Check() error {
+	if err := a.Dir.Check(); err != nil {
 		return err
 	}
-	now, err := ArchiveMountPoint(a.dir.Path)
+	now, err := ArchiveMountPoint(a.Dir.Path)
 	if now != "" && a.noted != now && a.note(now) == nil {
 		a.noted = now
 	}
@@ -49,20 +51,24 @@ func ArchiveMountPoint(data string) (string, error) {
 	}
 	var last driveRecord
 	datadir.Read(data, driveFile, &last) // a damaged one is written again
-	// Shelves below the mount point are an earlier copy. Anywhere else, the owner has moved them there.
-	if last.MountPoint != "" && last.MountPoint != now && (archive.HoldsNothing(data) || drive.Uncovered(folder, last.MountPoint)) {
+	empty := archive.HoldsNothing(data)
+	if secret.IsOriginFolder(data) { // it has no shelves
+		empty = !archive.Begun(data)
+	}
+	// An archive below the mount point is an earlier copy. Anywhere else, the owner has moved it there.
+	if last.MountPoint != "" && last.MountPoint != now && (empty || drive.Uncovered(folder, last.MountPoint)) {
 		return "", fmt.Errorf("%s: %w at %s. To go on without that drive for good, delete %s",
-			folder, errNotMounted, last.MountPoint, filepath.Join(data, driveFile))
+			folder, ErrNotMounted, last.MountPoint, filepath.Join(data, driveFile))
 	}
 	return now, nil
 }
 
-func (a *archiveDrive) note(mountPoint string) error {
-	home, err := drive.MountPoint(a.dir.Path)
+func (a *ArchiveDrive) note(mountPoint string) error {
+	home, err := drive.MountPoint(a.Dir.Path)
 	if err != nil {
 		return err
 	} else if home == mountPoint {
-		return os.RemoveAll(filepath.Join(a.dir.Path, driveFile))
+		return os.RemoveAll(filepath.Join(a.Dir.Path, driveFile))
 	}
-	return a.dir.Save(driveFile, driveRecord{mountPoint})
+	return a.Dir.Save(driveFile, driveRecord{mountPoint})
 }

@@ -94,12 +94,14 @@ type Daemon struct {
 	Dir      *datadir.Dir
 	Key      datadir.Key
 	FreshKey bool // made just now, and not on disk until SaveKey
-	Health   *health.Set
-	Socket   *socket.Socket
-	Link     invite.Link
-	Peer     *peer.Peer
-	Archive  Archive
-	Web      *httpapi.Server
+	// ArchiveLost says that an origin has found its key without its archive.
+	ArchiveLost bool
+	Health      *health.Set
+	Socket      *socket.Socket
+	Link        invite.Link
+	Peer        *peer.Peer
+	Archive     Archive
+	Web         *httpapi.Server
 
 	role     Role
 	ports    ports

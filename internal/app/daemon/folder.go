@@ -15,8 +15,18 @@ import (
 
 // A data folder belongs to one broadcast. This file refuses the folder of another, or moves that one's files out of the way.
 
-// HistoryFile has the samples of an origin's charts.
-const HistoryFile = datadir.HistoryFile
+// openForOrigin refuses to start without the archive's drive, on which seconds of the show may be waiting for keepers.
+func (d *Daemon) openForOrigin() error {
+	if _, err := ArchiveMountPoint(d.Dir.Path); err != nil {
+		return err
+	}
+	if err := d.claimForOrigin(); err != nil {
+		return err
+	}
+	d.ArchiveLost = !d.FreshKey && !archive.Begun(d.Dir.Path)
+	(&ArchiveDrive{Dir: d.Dir}).Check() // which notes the drive, if the disk takes that
+	return nil
+}
 
 // claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
 func (d *Daemon) claimForOrigin() error {
@@ -52,11 +62,13 @@ func (d *Daemon) claimForOrigin() error {
 // originFiles names what an origin has put in the folder, but for its key and ports. The archive comes last, so
 // that it shows whose the others are if moving them is cut short.
 func (d *Daemon) originFiles() []string {
-	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool { return name == portsFile || name == string(datadir.OriginKey) })
+	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool {
+		return name == portsFile || name == driveFile || name == string(datadir.OriginKey)
+	})
 	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
 	}
-	return slices.Concat(names, []string{datadir.SecretsFile, HistoryFile, datadir.EventFile}, archive.Contents(d.Dir.Path))
+	return slices.Concat(names, []string{datadir.SecretsFile, datadir.HistoryFile, datadir.EventFile}, archive.Contents(d.Dir.Path))
 }
 
 // takeBack goes on with a broadcast whose files were set aside while its key was missing. They include its

@@ -19,7 +19,7 @@ func (d *Daemon) loadKey() (err error) {
 	now := d.Hooks.Wall(time.Now())
 	d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, now)
 	if err == nil && d.role.KeyFile == datadir.OriginKey {
-		return d.claimForOrigin()
+		return d.openForOrigin()
 	}
 	if !errors.Is(err, datadir.ErrDamaged) {
 		return err

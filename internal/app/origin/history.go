@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/disk"
@@ -25,7 +24,7 @@ import (
 
 const (
 	// historyFile has one sample a line, as JSON. Lines that do not parse are skipped.
-	historyFile     = daemon.HistoryFile
+	historyFile     = datadir.HistoryFile
 	historySeconds  = 3600
 	maxHistoryBytes = 4 << 20
 	// After a failed read or write, the disk is left alone for retryHistory.

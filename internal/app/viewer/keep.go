@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/archive"
 	"umbra/internal/base/wait"
 )
@@ -20,7 +21,7 @@ var errNotRetired = errors.New("stopped before everything was handed over: keep 
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
 func (v *viewer) startKeeping(exit func()) {
 	cfg, chosen := v.ArchiveConfig(), v.settings.read()
-	cfg.KeepBytes, cfg.CheckDir = chosen.Keep, (&archiveDrive{dir: v.Dir}).check
+	cfg.KeepBytes, cfg.CheckDir = chosen.Keep, (&daemon.ArchiveDrive{Dir: v.Dir}).Check
 	v.keeper = archive.NewPeer(cfg)
 	v.Archive = v.keeper
 	if chosen.Retiring {

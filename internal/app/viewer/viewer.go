@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	if cfg.Retire {
-		if err := (&archiveDrive{dir: dir}).check(); errors.Is(err, errNotMounted) {
+		if err := (&daemon.ArchiveDrive{Dir: dir}).Check(); errors.Is(err, daemon.ErrNotMounted) {
 			return fmt.Errorf("nothing was handed over: %w", err)
 		}
 	}
