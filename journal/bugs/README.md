@@ -501,3 +501,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Servers from one disk image were listed as one](cloned-servers-had-one-line.md)
 - [A server that was replaced within 7 s was listed twice](quick-replacement-listed-twice.md)
 - [A server that took over 7 s to restart raised no warning](slow-restart-unreported.md)
+- [A rehearsal's viewers were counted in the show](rehearsals-viewers-counted.md)
