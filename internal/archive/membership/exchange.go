@@ -67,8 +67,8 @@ func (r *Roster) Learn(now, made time.Duration, news []rpc.News) error {
 
 type rosterOnDisk struct {
 	Saved    int64 // Unix seconds
-	News     []rpc.News
 	Holdings Holdings
+	News     []rpc.News
 }
 
 // Save gives the roster as a file.
@@ -77,7 +77,7 @@ func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
 }
 
 func (r *Roster) saveWith(now time.Duration, wall time.Time, held Holdings) []byte {
-	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), r.Compare(now, now, nil, math.MaxInt), held})
+	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), held, r.Compare(now, now, nil, math.MaxInt)})
 }
 
 // Load reads what Save returned. The time since then counts as silence, but no keeper is dropped for it,
