@@ -123,6 +123,9 @@ func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagra
 		l.server.links.remove(l)
 	}
 	for _, d.Data = range o.messages {
+		if len(d.Data) > 0 { // only the browser could have sealed it, so it is there even if its ICE checks get lost
+			l.unheard.Store(0)
+		}
 		if bytes.Equal(d.Data, ping) {
 			l.send(ping)
 		} else if len(d.Data) > 0 {

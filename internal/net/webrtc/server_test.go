@@ -242,6 +242,21 @@ func TestScriptsExpectWhatProgramsShow(t *testing.T) {
 	}
 }
 
+func TestALinkThatCarriesDatagramsOutlastsLostChecks(t *testing.T) {
+	t.Parallel()
+	for _, mode := range datagramModes {
+		p := newProgram(t, "127.0.0.1:0")
+		b, now := connect(t, dial(t, p.addr), mode), time.Now()
+		for range 3 * idleTimeout / sweepEvery {
+			b.echoes(t, ping)
+			now = now.Add(time.Hour)
+			if p.links.sweep(now); p.Connections() == 0 {
+				t.Fatal("the program dropped a link that was in use")
+			}
+		}
+	}
+}
+
 func TestClosedAndSilentBrowsersAreForgotten(t *testing.T) {
 	t.Parallel()
 	p := newProgram(t, "127.0.0.1:0")

@@ -22,7 +22,7 @@ const (
 	maxHandshakes = gate.MostBrowsers * 3 / 2
 	// evictAmong is how many links are compared to find one to evict, because a look at all would take longer than a handshake.
 	evictAmong = maxHostLinks
-	// idleTimeout closes a link whose browser has stopped its ICE checks, which come every 6 s at most.
+	// idleTimeout closes a link whose browser sends neither datagrams nor ICE checks, which come every 6 s at most.
 	idleTimeout = 15 * time.Second
 	sweepEvery  = time.Second
 )
