@@ -57,39 +57,55 @@ func (s *sharedNetwork) leave() {
 type system struct {
 	subnets []netip.Prefix
 	names   *mdns.Conn // nil if no interface takes multicast, or the system refuses it
+	stop    context.CancelFunc
 }
 
 // Join is Config.Join for the computer's real interfaces. It uses multicast only on those that have a private IPv4 address.
 func Join(bound netip.Addr, name string) Network {
-	s := new(system)
-	var multicast []net.Interface
+	ctx, stop := context.WithCancel(context.Background())
+	s := &system{stop: stop}
+	var multicast, withoutIPv6 []net.Interface
 	interfaces, _ := net.Interfaces() // without them there is no LAN
 	for _, device := range interfaces {
 		subnets := subnetsOf(device, bound)
 		s.subnets = append(s.subnets, subnets...)
 		if device.Flags&net.FlagMulticast != 0 && slices.ContainsFunc(subnets, func(p netip.Prefix) bool { return p.Addr().Is4() }) {
 			multicast = append(multicast, device)
+			if lacksIPv6(subnetsOf(device, netip.IPv6Unspecified())) {
+				withoutIPv6 = append(withoutIPv6, device)
+			}
 		}
 	}
-	if len(multicast) > 0 {
-		s.names = answerTo(name, multicast)
+	if len(multicast) == 0 {
+		return s
+	}
+	var socket *ipv4.PacketConn
+	if s.names, socket = answerTo(name, multicast); s.names != nil && name != "" {
+		for _, device := range withoutIPv6 {
+			go denyIPv6(ctx, name, func(message []byte) { sendOn(socket, device, message) })
+		}
 	}
 	return s
 }
 
-// subnetsOf returns the private IPv4 and public IPv6 addresses that a socket has on an interface.
-func subnetsOf(device net.Interface, bound netip.Addr) (subnets []netip.Prefix) {
+// subnetsOf returns the addresses at which neighbours can reach a socket on an interface.
+func subnetsOf(device net.Interface, bound netip.Addr) []netip.Prefix {
 	if device.Flags&net.FlagUp == 0 || device.Flags&net.FlagLoopback != 0 {
 		return nil
 	}
 	addrs, _ := device.Addrs()
+	return subnetsAmong(addrs, bound)
+}
+
+// subnetsAmong keeps the private IPv4 addresses, and the public and private IPv6 ones. Multicast DNS may answer with any of those.
+func subnetsAmong(addrs []net.Addr, bound netip.Addr) (subnets []netip.Prefix) {
 	for _, addr := range addrs {
 		own, err := netip.ParsePrefix(addr.String())
 		switch scope := wire.ScopeOf(own.Addr()); {
 		case err != nil || !bound.IsUnspecified() && bound != own.Addr():
 		case own.Addr().Is4() && scope == wire.Private:
 			subnets = append(subnets, own)
-		case own.Addr().Is6() && scope == wire.Public:
+		case own.Addr().Is6() && (scope == wire.Public || own.Addr().IsPrivate()):
 			subnets = append(subnets, netip.PrefixFrom(own.Addr(), wire.HostOf(own.Addr()).Bits()))
 		}
 	}
@@ -97,11 +113,12 @@ func subnetsOf(device net.Interface, bound netip.Addr) (subnets []netip.Prefix) 
 }
 
 // answerTo starts multicast DNS, or returns nil. A program whose port is too low has no name, and can only look others up.
-func answerTo(name string, interfaces []net.Interface) *mdns.Conn {
-	socket, err := net.ListenPacket("udp4", mdns.DefaultAddressIPv4)
+func answerTo(name string, interfaces []net.Interface) (*mdns.Conn, *ipv4.PacketConn) {
+	listener, err := net.ListenPacket("udp4", mdns.DefaultAddressIPv4)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
+	socket := ipv4.NewPacketConn(listener)
 	options := []mdns.ServerOption{
 		mdns.WithInterfaces(interfaces...), mdns.WithCacheRefresh(false), mdns.WithQueryInterval(askEvery),
 		mdns.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}),
@@ -109,12 +126,12 @@ func answerTo(name string, interfaces []net.Interface) *mdns.Conn {
 	if name != "" {
 		options = append(options, mdns.WithLocalNames(name))
 	}
-	names, err := mdns.NewServer(ipv4.NewPacketConn(socket), nil, options...)
+	names, err := mdns.NewServer(socket, nil, options...)
 	if err != nil {
 		socket.Close()
-		return nil
+		return nil, nil
 	}
-	return names
+	return names, socket
 }
 
 func (s *system) Subnets() []netip.Prefix { return s.subnets }
@@ -128,6 +145,7 @@ func (s *system) Find(ctx context.Context, name string) netip.Addr {
 }
 
 func (s *system) Close() {
+	s.stop()
 	if s.names != nil {
 		s.names.Close()
 	}
