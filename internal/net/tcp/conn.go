@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,10 @@ const (
 	// maxWaiting bounds what waits for a connection here, and also in the kernel: half a second of the stream in each.
 	// Beyond that, datagrams are lost as in a router's queue, and the lane slows down.
 	maxWaiting = 128 << 10
+	// maxDelay bounds that wait in time. On a slow line those bytes would take many seconds, and hold up the small picture behind them.
+	maxDelay = time.Second
+	// maxUnsent is how much of the kernel's part may be unsent, because it cannot be taken back.
+	maxUnsent = 16 << 10
 	// A connection closes if it is not made, or brings no first datagram, within firstTimeout, and after idleTimeout of silence.
 	firstTimeout = 5 * time.Second
 	idleTimeout  = 15 * time.Second
@@ -93,6 +99,7 @@ func (c *conn) run(socket net.Conn, spareTLS bool, handle func([]datagram.Datagr
 	}
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetWriteBuffer(maxWaiting)
+		limitUnsent(tcp)
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { c.write(socket) })
@@ -144,10 +151,29 @@ func (c *conn) write(socket net.Conn) {
 		frames, c.waiting = c.waiting, frames[:0]
 		c.mu.Unlock()
 		c.traffic.Add(int64(len(frames)))
-		if _, err := socket.Write(frames); err != nil {
+		if writeInTime(socket, frames) != nil {
 			return
 		}
 	}
+}
+
+// writeInTime writes the frames that the socket begins to take within maxDelay, and drops the rest.
+func writeInTime(socket net.Conn, frames []byte) error {
+	_ = socket.SetWriteDeadline(time.Now().Add(maxDelay))
+	written, err := socket.Write(frames)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	end := 0
+	for end < written {
+		end += lengthBytes + int(binary.BigEndian.Uint16(frames[end:]))
+	}
+	if end == written {
+		return nil
+	}
+	_ = socket.SetWriteDeadline(time.Time{})
+	_, err = socket.Write(frames[written:end])
+	return err
 }
 
 // read hands over each run of datagrams that has arrived together.
