@@ -54,10 +54,19 @@ func (r *round) mayGrow() bool {
 	return r.count < FirstCount || r.spacing.reordered && r.count <= int(r.spacing.highest)
 }
 
+// brokeOff reports whether most of a paced round has yet to come, though the line has been quiet for roundQuiet.
+// A shaper passes a bucketful at any speed and then holds the rest back, so the wait for that rest is part of the round's time.
+func (r *round) brokeOff() bool {
+	return r.spacing.highest >= FirstCount && int(r.spacing.lowest) > r.count
+}
+
 // span returns how long the round took, without the path's jitter. A first round is too short to average
 // that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
 func (r *round) span(floor unit.Rate) time.Duration {
 	whole := r.last.Sub(r.first)
+	if r.brokeOff() {
+		return whole + roundQuiet
+	}
 	if !r.spacing.reordered && r.afterGap >= max(FirstCount, r.count/4) {
 		// A policer passes a bucketful before it drops anything, so only what came after that shows its rate, to within one probe.
 		return max(whole, r.last.Sub(r.gapAt)*time.Duration(r.count-1)/time.Duration(r.afterGap-1))
