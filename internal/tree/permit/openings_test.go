@@ -41,3 +41,19 @@ func TestASlotThatStaysEmptyIsGivenByLot(t *testing.T) {
 		now = now.Add(tuning.OfferLife)
 	}
 }
+
+// A server passes on a batch of the same size in each round, however many have come.
+func TestAServersPermitsLastThroughARush(t *testing.T) {
+	var pool Pool
+	now, server := unit.Instant(time.Hour), openRelay(1, 16)
+	server.Room = 800
+	for round := range 40 {
+		pool.Add(now, server, tuning.MaxPooled)
+		for range 10 {
+			if _, ok := pool.TakeOpening(now, wire.OverIPv4, Want{}); !ok {
+				t.Fatalf("in round %d there is no permit, though the server has room for %d", round, server.Room)
+			}
+		}
+		now, server.Room = now.Add(tuning.QuickRound), server.Room-10
+	}
+}

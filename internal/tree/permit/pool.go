@@ -95,7 +95,7 @@ func (p *Pool) add(now unit.Instant, b batch, limit int) {
 		old := &p.batches[i]
 		if b.listedAbove = old.listedAbove || old.passed > 0 && !old.lent; old.arriveBy > b.issued {
 			arrived := max(0, int(old.Free)-int(o.Free))
-			b.given, b.arriveBy = uint16(max(0, int(old.given)-arrived)), old.arriveBy // the rest are still on their way
+			b.given, b.arriveBy = uint16(max(0, int(old.given)-arrived-beyondBatch(&o))), old.arriveBy // the rest are still on their way
 		}
 		b.lapses = old.lapsesBefore(&b)
 		p.batches = slices.Delete(p.batches, i, i+1)
@@ -105,6 +105,15 @@ func (p *Pool) add(now unit.Instant, b batch, limit int) {
 		p.batches = slices.Insert(p.batches, at, b)
 		p.batches = p.batches[:min(len(p.batches), limit)]
 	}
+}
+
+// beyondBatch returns how many joiners a server can surely take besides those of its batch. It passes on only as many permits as
+// are wanted, so its batches do not shrink as joiners arrive. Without this, all who were ever sent there would seem to be on their way still.
+func beyondBatch(o *wire.Offer) int {
+	if o.Room <= 2*tuning.ProbedSlots {
+		return 0
+	}
+	return max(0, int(o.Room)-int(o.Free)) / tuning.RoomPerPermit
 }
 
 // lapsesBefore returns the lapses of the batch that replaces b.
