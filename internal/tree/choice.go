@@ -27,7 +27,7 @@ func (v *Viewer) StandInFor(now unit.Instant, full *Viewer) {
 	v.up.ExemptFromWitnessing() // the origins choose between themselves by the full picture
 }
 
-// StandsIn tells the small picture's viewer whether the process has played the full picture and is losing it against its will.
+// StandsIn tells the small picture's viewer whether the process has been watching, and now depends on that picture.
 func (v *Viewer) StandsIn(standsIn bool) { v.up.StandsIn(standsIn) }
 
 // HasSmall says whether the viewer can turn to the small picture. small is its node in that tree, or nil.

@@ -38,15 +38,15 @@ type Origin struct {
 	reached  bool
 	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
 	census   census.Total
-	// smallCensus counts the people whom the small picture's tree speaks for. It is nil without that tree.
-	smallCensus *census.Total
-	signer      chunk.Signer
-	verifier    chunk.Verifier
-	run         uint64
-	watching    uint32            // people, as of the last round
-	signed      uint64            // the newest chunk
-	named       []netip.AddrPort  // the keepers that bulletins name at present
-	pair        func() *wire.Pair // set by a Broadcaster
+	// twinCensus counts the people whom the other picture's tree speaks for. It is nil without that tree.
+	twinCensus *census.Total
+	signer     chunk.Signer
+	verifier   chunk.Verifier
+	run        uint64
+	watching   uint32            // people, as of the last round
+	signed     uint64            // the newest chunk
+	named      []netip.AddrPort  // the keepers that bulletins name at present
+	pair       func() *wire.Pair // set by a Broadcaster
 	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
 	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -179,17 +179,27 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		o.answerOutdated(now, from, m)
 	default:
 		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
-			if h, err := m.Newest.Open(o.verifier); err == nil {
-				if o.stream.Shown(now, h); h.Run != o.run && h.Pos > o.played.Pos {
-					o.played = h
-				}
-				if o.shown != nil {
-					o.shown(now, from, h)
-				}
-			}
+			o.onProof(now, from, m.Newest)
 		}
 		o.down.Children.Asked(now, m)
 		o.desk.Answer(now, from, m)
+	}
+}
+
+// onProof takes the proof of the newest slice that an asker has.
+func (o *Origin) onProof(now unit.Instant, from netip.AddrPort, proof *chunk.Proof) {
+	h, err := proof.Open(o.verifier)
+	if err != nil {
+		if h, err = proof.Open(chunk.Small.Verifier(o.verifier)); err == nil {
+			o.shownSmall(now, h)
+		}
+		return
+	}
+	if o.stream.Shown(now, h); h.Run != o.run && h.Pos > o.played.Pos {
+		o.played = h
+	}
+	if o.shown != nil {
+		o.shown(now, from, h)
 	}
 }
 
@@ -229,12 +239,27 @@ func (o *Origin) countPeople(now unit.Instant) {
 	}
 }
 
+// Watchers returns the people who play either picture or have fallen behind in it, or nil until they have been counted.
+func (o *Origin) Watchers(now unit.Instant) *wire.People {
+	own := o.census.People(now)
+	if own == nil || o.node.Twin == nil || o.twinCensus == nil {
+		return own
+	}
+	other := cmp.Or(o.twinCensus.People(now), new(wire.People))
+	return &wire.People{Watching: own.Watching + other.Watching, Behind: own.Behind + other.Behind}
+}
+
+// audience returns how many people play either picture, or zero if that is not known.
+func (o *Origin) audience(now unit.Instant) uint32 {
+	return cmp.Or(o.Watchers(now), new(wire.People)).Watching
+}
+
 // bulletin returns what is true now.
 func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
-		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
+		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
 		Surplus: o.gate.Surplus, Enough: o.gate.Enough,
 	}
 }
@@ -324,10 +349,10 @@ func (o *Origin) Status(now unit.Instant) Status {
 	if o.Slicer != nil {
 		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
 	}
-	s.Audience, s.Origin.Reached, s.Origin.Played = int(o.watching), o.reached, o.played
+	s.Audience, s.Origin.Reached, s.Origin.Played = int(o.audience(now)), o.reached, o.played
 	var small *census.Total
-	if o.node.Twin != nil {
-		small = o.smallCensus
+	if o.node.Twin != nil && !o.node.Small() {
+		small = o.twinCensus
 	}
 	s.Origin.addPeople(now, &o.census, small)
 	return s

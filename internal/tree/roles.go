@@ -61,9 +61,6 @@ func (o *Origin) Run() uint64 { return o.run }
 // Reached returns OriginStatus.Reached, at less cost.
 func (o *Origin) Reached() bool { return o.reached }
 
-// People returns OriginStatus.People, at less cost.
-func (o *Origin) People(now unit.Instant) *wire.People { return o.census.People(now) }
-
 // HasGateway reports whether a relay that serves HLS is in the tree.
 func (o *Origin) HasGateway(now unit.Instant) bool { return o.census.HasGateway(now) }
 

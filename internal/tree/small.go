@@ -38,9 +38,9 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	cfg.Key = ed25519.NewKeyFromSeed(seed[:])
 	root := newRoot(now, cfg, env, new(relay), signer)
 	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
-	root.run, root.stream, root.pair = o.run, mirror, o.pairForSmall
+	root.run, root.stream, root.pair = o.run, mirrored{mirror, root, o}, o.pairForSmall
 	root.pairWith(o.relay)
-	o.smallCensus = &root.census
+	o.twinCensus, root.twinCensus = &root.census, &o.census
 	limits := local.OriginLimits
 	limits.MinSlots = 0
 	root.node.Limits = &limits
@@ -48,6 +48,31 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	r.SetRate(cfg.Rate)
 	r.steer(now)
 	return r
+}
+
+// mirrored is the stream of the small picture's root.
+type mirrored struct {
+	*slicer.Mirror
+	own, full *Origin
+}
+
+// Ended asks the full picture until the mirror has had a slice to follow, so that a restart takes no end back.
+func (m mirrored) Ended() bool {
+	if m.own.store.Tip() == nil {
+		return m.full.stream.Ended()
+	}
+	return m.Mirror.Ended()
+}
+
+func (m mirrored) Shown(now unit.Instant, h chunk.SliceHeader) { m.full.shownSmall(now, h) }
+
+// shownSmall moves the numbers past a slice that a viewer has of another run's small picture. That viewer would play no lower one.
+// The other origin of a pair is left out: it may still be acting, and the two settle that by the full picture.
+func (o *Origin) shownSmall(now unit.Instant, h chunk.SliceHeader) {
+	partners := o.pairForSmall() != nil && !chunk.SameOrigin(h.Seq, chunk.Number(o.Slicer.Epoch(), 0))
+	if h.Run != o.run && !partners {
+		o.Slicer.Shown(now, h)
+	}
 }
 
 // SetRate changes the small picture's rate. With zero, bulletins stop offering it, so its viewers leave and no upload is kept for it.

@@ -96,7 +96,7 @@ func (r *relay) status() Status {
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
 		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.MostKept(),
-		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
+		Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open
 		s.Reach = wire.Cone

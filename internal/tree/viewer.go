@@ -193,7 +193,7 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
 	s.State, s.Lag = p.StateAt(now)
-	s.OriginNow, s.Played = p.Clock.Now(now), p.Played
+	s.OriginNow, s.Played, s.Audience = v.up.Clock().Now(now), p.Played, v.up.Watching()
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
 	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()
 	s.Wait, s.Unanswered = v.up.Waiting(now)

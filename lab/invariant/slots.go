@@ -36,6 +36,9 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case w.leases[lane] == nil:
 		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, upload: s.Upload, trial: reply.Swap, joined: m.Intent == wire.Join})
 		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
+		if t := w.twin; t != nil && w.rate < t.rate && m.Intent == wire.Need { // a fellow orphan may have to give the full picture up for it
+			t.tookOrphan = true
+		}
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
 }

@@ -149,3 +149,14 @@ func TestStrangersAtOneAddressJoinAsSoonAsOthers(t *testing.T) {
 		t.Errorf("the median join takes %.2f s at a carrier's address, and %.2f s elsewhere", joins[1], joins[0])
 	}
 }
+
+func TestNewcomersOnOneLineLeaveEverybodyAPicture(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s := buildings{small: true, crowd: `kind = "phone", count = 14, per_line = 14, download_mbps = 8, arrive_s = [5, 45]`, expect: []string{"dark_share <= 0.005"}}.scenario(t)
+	for s.Seed = 1; s.Seed <= 4; s.Seed++ {
+		if r := play(t, s, Options{Workers: 1}); len(r.Missed)+len(r.Violations) > 0 {
+			t.Errorf("seed %d missed %v, with the violations %v", s.Seed, r.Missed, r.Violations)
+		}
+	}
+}

@@ -21,8 +21,9 @@ func missesOnlyWith(t *testing.T, text string, easy, hard any) error {
 
 // The upload that is left would carry the small picture for everybody.
 func TestAServersOrphansLeaveRoomForTheSmallPicture(t *testing.T) {
-	const never, midway = 79, 50
-	seen := missesOnlyWith(t, `
+	t.Parallel()
+	skipUnderRace(t)
+	r := play(t, withBothPictures(t, `
 		duration_s = 80
 		measure_from_s = 65
 		expect = ["dark_share <= 0.02"]
@@ -31,8 +32,10 @@ func TestAServersOrphansLeaveRoomForTheSmallPicture(t *testing.T) {
 			{name = "servers", kind = "relay", count = 2, in_link = 2, arrive_s = 0, download_mbps = 1000, upload = [{share = 1, mbps = 60}]},
 			{count = 80, kind = "phone", unreachable = 1, arrive_s = [5, 35], upload = [{share = 1, mbps = 1}]},
 		]
-		fault = [{at_s = %d, do = "vanish", who = "crowd:servers", count = 1}]`, never, midway)
-	knownbug.Open(t, "When a server fails and far too little upload is left, some of its viewers take all of that for the full picture.", seen)
+		fault = [{at_s = 50, do = "vanish", who = "crowd:servers", count = 1}]`), Options{Workers: 1})
+	if len(r.Missed)+len(r.Violations) > 0 {
+		t.Errorf("missed %v, with the violations %v", r.Missed, r.Violations)
+	}
 }
 
 func TestARushThatFillsTheServersGetsAPictureInTime(t *testing.T) {

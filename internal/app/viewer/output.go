@@ -111,10 +111,13 @@ func (o smallOutput) State(s playout.State) { o.events <- func() { o.hub.Small()
 
 func (o smallOutput) Gap(from, to uint64) { o.events <- func() { o.hub.Small().Gap(from, to) } }
 
-// Play leaves the saved proof as it is, since an origin takes only the full picture's.
+// Play keeps the proof of an end, because the small picture's last chunks may come after the full picture has ended.
 func (o smallOutput) Play(c *chunk.Chunk) {
 	o.events <- func() {
 		now := o.last
+		if c.Seq > now.Seq && !now.Ended {
+			now.Proof = c.Proof[:]
+		}
 		now.Seq = max(c.Seq, now.Seq)
 		o.note(now)
 		o.hub.Small().Play(c)

@@ -32,6 +32,8 @@ const (
 	wholeSpeed = 1.15
 	// The stream's own variation does not reach catchUpSpeed for long.
 	catchUpSpeed = 1.27
+	// pacedSpeed carries the stream and its repairs through a full queue that drops a fifth of them.
+	pacedSpeed = 1.5
 	// A path that has carried wideSpeed times the stream is not narrow.
 	wideSpeed = 2
 	// One that had to be slowed to less than the stream, and has not carried it for narrowAfter since, cannot.
@@ -52,6 +54,9 @@ const (
 type Path struct {
 	// Host is the child's public address, as wire.HostOf gives it.
 	Host netip.Prefix
+	// KeepsPace is for a child of the small picture, which has nothing smaller to turn to. It is never slowed below pacedSpeed,
+	// so on a line that both pictures have filled, it is the full one that gives way.
+	KeepsPace bool
 	// narrow says that the child came knowing that its own downlink has been full.
 	narrow bool
 
@@ -184,6 +189,8 @@ func (p *Path) Slow(stream unit.Rate) {
 	p.holdUntil = p.lastAt.Add(cutShowsIn)
 	least := stream.Times(wholeSpeed)
 	switch {
+	case p.KeepsPace:
+		least = stream.Times(pacedSpeed)
 	case p.limit == 0:
 	case p.othersQueue:
 		least = max(min(least, 2*p.arriving()), stream.Times(leastSpeed))

@@ -75,6 +75,9 @@ func (c *Clock) Keep(now unit.Instant, run uint64) {
 // Unset forgets the origin's time.
 func (c *Clock) Unset() { *c = Clock{stream: runClock{run: c.stream.run}} }
 
+// SetAt returns the local time at which the clock was last set, or zero if it is unset.
+func (c *Clock) SetAt() unit.Instant { return c.setAt }
+
 // Now returns the time of the run that last answered, or zero if the clock is unset.
 func (c *Clock) Now(now unit.Instant) unit.Instant {
 	if !c.set {

@@ -105,9 +105,6 @@ func (m *Mirror) SetRate(rate unit.Rate) { m.cfg.Rate, m.next.Rate = rate, rate 
 
 func (m *Mirror) pace() unit.Rate { return m.cfg.Rate.Times(mirrorPace) }
 
-// Shown does nothing, because the full picture's Slicer alone moves the numbers on.
-func (*Mirror) Shown(unit.Instant, chunk.SliceHeader) {}
-
 // Ended reports whether the broadcast has ended.
 func (m *Mirror) Ended() bool { return m.next.Marks&chunk.Ended != 0 }
 

@@ -1,6 +1,7 @@
 package downstream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type bid struct {
 	*wire.Attach
 	now   unit.Instant
 	asker *wire.Contact
+	twin  *Children // of the other picture, or nil
 }
 
 // judge returns the terms on which the asker gets a lease, and the child that holds its room, if one does.
@@ -39,7 +41,7 @@ func (b *bid) judge() (ledger.Terms, *child) {
 	if holder := b.standIn(b.now, b.asker.ID, b.Ticket); holder != nil && b.orphaned() && b.room() <= 0 {
 		return ledger.Reclaiming, holder
 	}
-	if holder := b.debtor(); holder != nil {
+	if holder := cmp.Or(b.debtor(), b.fellowOrphan()); holder != nil {
 		return ledger.Pressing, holder
 	}
 	switch {
@@ -75,6 +77,27 @@ func (b *bid) debtor() *child {
 		return nil
 	}
 	return b.firstToGo(b.isOwedBy)
+}
+
+// fellowOrphan returns a leaf of the full picture that must make room for the asker in the small one, or nil.
+// The orphans of one failure share what upload is left. Whoever is quickest takes it for the full picture, so when the
+// others then find no place even in the small tree, one of those gives way. Its slot feeds about six, itself among them.
+// The asker's own place in the full picture goes before any other. A viewer that the failure did not touch never gives way to another,
+// or a standing shortage would in time bring everybody down.
+func (b *bid) fellowOrphan() *child {
+	n := b.node
+	if !n.Small() || b.Intent != wire.Need || !b.orphaned() || b.roomInNeed() > 0 || !b.needLasts(b.now) {
+		return nil
+	}
+	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || !b.twin.mayLook(b.now) {
+		return nil
+	}
+	if own := b.twin.named(b.asker.ID); own != nil && own.staying() && own.rank.Size <= 1 {
+		return own
+	}
+	return b.twin.firstToGo(func(ch *child) bool {
+		return ch.intent >= wire.Displaced && ch.rank.Size <= 1 && ch.settled() && b.neededSince.Sub(ch.lease.Since()) < 2*tuning.LoanLasts
+	})
 }
 
 // mayContest reports whether to look for a child that gives the asker its place. Most who find a server full are leaves, for which none would.
@@ -123,7 +146,7 @@ func (b *bid) hasSlot() bool {
 	free := b.free(now) > 0 && b.Len() <= n.SafeSlots()
 	switch {
 	case b.Intent == wire.Join:
-		needed := now < b.neededUntil && n.Position.Short|n.Bulletins.Passed().Short != 0
+		needed := now < b.neededUntil && n.Position.Short|n.Bulletins.Passed().Short != 0 || b.smallComesFirst()
 		return free && (b.Rank.Slots > 0 || !needed && !b.catchingUp(now)) && n.Permits.Redeem(now, b.Permit)
 	case b.Intent == wire.Climb:
 		return free && b.deprived() == 0
@@ -135,6 +158,11 @@ func (b *bid) hasSlot() bool {
 		return b.unused(now) > 0 && b.Len() <= n.SafeSlots()
 	}
 	return free
+}
+
+// smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.
+func (b *bid) smallComesFirst() bool {
+	return b.twin != nil && b.twin.node.Small() && b.twin.needLasts(b.now) && b.twin.node.Position.Full != 0
 }
 
 // mayBorrow reports whether the asker may be fed on credit: the tree is full for it, and it is in need or has others below it.

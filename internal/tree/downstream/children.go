@@ -90,10 +90,10 @@ type Children struct {
 	looks           unit.Bucket // one byte for each child that requests have had it look at
 	looksForWaiters unit.Bucket // the same, for openings
 
-	backloggedUntil      unit.Instant // the headroom is needed by a child that is catching up
-	promises             []promise
-	neededUntil          unit.Instant // one slot is kept for a viewer in need that was refused
-	lateSince, lateUntil unit.Instant // a child is late, and the free slots are what it catches up with
+	backloggedUntil          unit.Instant // the headroom is needed by a child that is catching up
+	promises                 []promise
+	neededSince, neededUntil unit.Instant // one slot is kept for a viewer in need that was refused
+	lateSince, lateUntil     unit.Instant // a child is late, and the free slots are what it catches up with
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant

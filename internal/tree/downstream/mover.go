@@ -24,6 +24,14 @@ type mover struct {
 	overfullSince unit.Instant // zero while the children fit the usual slots
 }
 
+// of returns the mover of the picture that a child gets.
+func (mv *mover) of(ch *child) *mover {
+	if mv.children.inSeat(ch.seat) == ch {
+		return mv
+	}
+	return mv.twin
+}
+
 // invite asks a child to move: to the given places, or else to others that this node knows of. It does nothing if there is no place.
 func (mv *mover) invite(now unit.Instant, ch *child, first ...wire.Offer) {
 	offers := append(first, mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)...)

@@ -37,7 +37,7 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, m)
 	}
 	if (m.Intent == wire.Need || m.Intent >= wire.Displaced && m.Intent.Feeds() && reply.Answer == wire.Stale && r.node.Position.Short != 0) && reply.Answer != wire.Granted && m.Lead == 0 {
-		r.children.neededUntil = now.Add(tuning.NeedLasts)
+		r.children.refusedNeed(now)
 	}
 	r.node.Conns.Send(now, l.Conn, reply)
 }
@@ -65,6 +65,9 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		r.children.measure()
 	}
 	b := bid{Children: r.children, Attach: m, now: now, asker: &l.Peer.Contact}
+	if r.mover.twin != nil {
+		b.twin = r.mover.twin.children
+	}
 	terms, holder := b.judge()
 	if terms == ledger.Refused {
 		return wire.Full
@@ -86,7 +89,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		r.children.awaited.returned = append(r.children.awaited.returned, ch.id())
 	}
 	if holder != nil {
-		r.mover.tell(now, holder)
+		r.mover.of(holder).tell(now, holder)
 	}
 	return wire.Granted
 }

@@ -47,6 +47,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.SpareUpload()
 	ch.path.Host = wire.HostOf(ch.link.Peer.Addr.Addr())
+	ch.path.KeepsPace = n.Small()
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	peer := &ch.link.Peer.Contact

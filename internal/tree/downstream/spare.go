@@ -55,6 +55,19 @@ func (cs *Children) noteUpload(now unit.Instant) {
 	}
 }
 
+// refusedNeed notes that a viewer in need was turned down.
+func (cs *Children) refusedNeed(now unit.Instant) {
+	if now >= cs.neededUntil {
+		cs.neededSince = now
+	}
+	cs.neededUntil = now.Add(tuning.NeedLasts)
+}
+
+// needLasts reports whether viewers in need have been turned down for longer than it takes to find a free slot elsewhere.
+func (cs *Children) needLasts(now unit.Instant) bool {
+	return now < cs.neededUntil && now.Sub(cs.neededSince) >= tuning.NeedAfter
+}
+
 // free returns the slots that joiners and climbers may have.
 func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
 

@@ -169,7 +169,7 @@ func (f *Feed) watched(now unit.Instant) bool {
 // partedFromAudience reports whether nearly all the people are on the other origin's side of a split, or have left.
 // Keepers and a monitor at this origin's site must not make the replay follow it. A gateway may have any number of players.
 func (f *Feed) partedFromAudience(now unit.Instant) bool {
-	people := f.node.origin.People(now)
+	people := f.node.origin.Watchers(now)
 	return !f.node.partner.present(now) && people != nil && (people.Watching+people.Behind)*minorShare < f.audience && !f.node.origin.HasGateway(now)
 }
 

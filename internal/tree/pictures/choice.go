@@ -23,9 +23,9 @@ const (
 
 // Showing says what is on a viewer's screen.
 type Showing struct {
-	// Picture is that of the newest second that was played. It is Full before the first.
+	// Picture is that of the newest second that was played. While there is nothing to play, it is the one in whose tree the viewer waits.
 	Picture chunk.Picture
-	// State and Lag are those of that picture. Before the first second, they are the full picture's.
+	// State and Lag are those of that picture.
 	State playout.State
 	Lag   time.Duration
 	// Why is empty while Picture is Full.
@@ -50,12 +50,21 @@ type choice struct {
 func (v *Viewer) Showing(now unit.Instant) Showing {
 	s := Showing{State: v.screen.fullState, Lag: v.Full.Lag(now), Offered: v.Full.HearsOfSmall(), SavesData: v.saving()}
 	began, _ := v.Full.Began()
-	if v.screen.smallShows() {
+	switch {
+	case v.waitsInSmall():
+		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.smallState, v.viewer.Lag(now), v.reason(now)
+	case v.screen.smallShows():
 		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.told, v.viewer.Lag(now), v.reason(now)
 		began = v.screen.lastSmall.began
 	}
 	s.State, s.Lag = playout.Aged(s.State, s.Lag, now.Sub(began))
 	return s
+}
+
+// waitsInSmall reports whether only the small picture's node knows that the source is idle, because the full one has no place.
+func (v *Viewer) waitsInSmall() bool {
+	full := v.screen.fullState
+	return v.small != nil && v.screen.smallState == playout.SourceIdle && v.Full.Parent().IsZero() && full != playout.Ended && full != playout.Refused
 }
 
 func (v *Viewer) reason(now unit.Instant) Reason {
@@ -116,7 +125,7 @@ func (v *Viewer) choose(now unit.Instant) {
 		small = v.viewer
 		small.StandInFor(now, v.Full)
 		lacking := v.lacksFull(now)
-		small.StandsIn(lacking && v.screen.admitted && !v.saving() && !v.cfg.Keeper && v.screen.fullState != playout.Ended)
+		small.StandsIn(lacking && v.screen.hasPlayed() && !v.cfg.Keeper && v.screen.fullState != playout.Ended)
 		v.screen.need(lacking || v.screen.awaitsKeyframe())
 	}
 	v.Full.HasSmall(v.Full.HearsOfSmall() && !v.cfg.Keeper, small)

@@ -32,11 +32,15 @@ type home struct {
 
 	rate      unit.Rate
 	burst     time.Duration // of the line's time, which a policer lets through at once
+	queue     time.Duration // the longest that the line holds
+	bunch     time.Duration // how often the viewer is handed what has come, as a busy browser is
 	busyUntil unit.Instant
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
 	cutsSmall bool
 
+	originCfg    failover.BroadcasterConfig
+	notes        string
 	makesNoSmall bool
 	sourceSilent bool
 	excess       int // the bytes that the source adds to each frame, beyond the stream's rate
@@ -68,20 +72,22 @@ func newHome(t *testing.T, rate unit.Rate) *home { return newHomeUnder(t, rate, 
 
 func newHomeUnder(t *testing.T, rate, originUpload unit.Rate) *home {
 	t.Parallel()
-	h := &home{T: t, now: unit.Instant(1_800_000_000 * time.Second), rate: rate, seconds: map[uint64]chunk.Picture{}}
+	h := &home{T: t, now: unit.Instant(1_800_000_000 * time.Second), rate: rate, queue: 400 * time.Millisecond, seconds: map[uint64]chunk.Picture{}}
 	h.above, h.below = newOutbox(1, "203.0.113.1:7000"), newOutbox(2, "203.0.113.2:7000")
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	cfg := tree.Config{Self: h.above.id, Origins: []netip.AddrPort{h.above.addr}, Verifier: chunk.NewVerifier(key.Public().(ed25519.PublicKey)), Upload: originUpload}
-	h.origin = NewOrigin(h.now, failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
+	h.originCfg = failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 		Config: cfg, Key: key, Rate: fullRate, SmallRate: smallRate, Began: h.now, Reserve: func(uint64) {},
-	}}, h.above)
+		Notes: func() []byte { return []byte(h.notes) },
+	}}
+	h.origin = NewOrigin(h.now, h.originCfg, h.above)
 	cfg.Self, cfg.Seed[0], cfg.Upload = h.below.id, 1, 0
 	h.viewer = NewViewer(h.now, ViewerConfig{ViewerConfig: tree.ViewerConfig{Config: cfg, Leaf: true}, Small: eye{h.below, h, chunk.Small}}, eye{h.below, h, chunk.Full})
 	return h
 }
 
 func (h *home) run(seconds float64) {
-	const step, latency, queue = 2 * time.Millisecond, 40 * time.Millisecond, 400 * time.Millisecond
+	const step, latency = 2 * time.Millisecond, 40 * time.Millisecond
 	for range int(seconds * float64(time.Second/step)) {
 		h.encode()
 		h.origin.Advance(h.now)
@@ -92,14 +98,17 @@ func (h *home) run(seconds float64) {
 					p = train.Cut(i, 1)
 				}
 				cut := h.cutsFull && p.Picture == chunk.Full || h.cutsSmall && p.Picture == chunk.Small
-				if h.busyUntil.Sub(h.now) < queue && !cut {
+				if _, offersPlace := p.Msg.(*wire.Openings); offersPlace && h.cutsFull {
+					cut = true
+				}
+				if h.busyUntil.Sub(h.now) < h.queue && !cut {
 					h.busyUntil = max(h.busyUntil, h.now.Add(-h.burst)).Add(h.rate.Time(p.Size()))
 					h.inFlight = append(h.inFlight, arrival{max(h.busyUntil, h.now).Add(latency), p})
 				}
 			}
 		}
 		h.above.sent = nil
-		for ; len(h.inFlight) > 0 && h.inFlight[0].at <= h.now; h.inFlight = h.inFlight[1:] {
+		for ; len(h.inFlight) > 0 && h.inFlight[0].at <= h.now && h.passed%max(step, h.bunch) == 0; h.inFlight = h.inFlight[1:] {
 			h.above.sent = append(h.above.sent, h.inFlight[0].Packet)
 		}
 		h.above.deliverEach(h.now, h.viewer)

@@ -42,7 +42,7 @@ type screen struct {
 	standsIn    bool // the small picture has been played since the full one last took over
 
 	needed bool     // the full picture is not to be waited for
-	spare  []played // small chunks beyond lastFull, while it is
+	spare  []played // small chunks that wait for the full ones of the same seconds, while it is
 }
 
 func newScreen(full playout.Sink, cfg ViewerConfig) screen {
@@ -80,10 +80,16 @@ func (p place) precedes(c place) bool {
 	return c.Seq > p.Seq && !c.Repeats(p.Moment) && !c.InDoubt(p.Moment)
 }
 
+// lastChance returns when the chunk has only a second left in which it can be played in time.
+func (p place) lastChance() unit.Instant { return p.began.Add(playout.MaxLag - time.Second) }
+
 // fullShows reports whether the full picture has the newest second.
 func (s *screen) fullShows() bool { return s.upAt.Seq != 0 }
 
-// smallShows reports whether the small one has it.
+// hasPlayed reports whether this process has shown a second in either picture.
+func (s *screen) hasPlayed() bool { return s.admitted || s.smallPlayed }
+
+// smallShows reports whether the small picture has the newest second.
 func (s *screen) smallShows() bool { return s.smallPlayed && !s.fullShows() }
 
 // awaitsKeyframe reports whether the full picture has gone on after a gap with chunks that cannot be decoded.
@@ -92,20 +98,49 @@ func (s *screen) awaitsKeyframe() bool { return s.fullShows() && s.shown > s.las
 // need says whether the small picture is to bring the seconds that the full one has not brought yet.
 func (s *screen) need(needed bool) {
 	s.needed = needed
-	if !needed {
-		return
+	if needed {
+		s.offerSpare()
 	}
-	for _, c := range s.spare {
+}
+
+// offerSpare decides afresh on the small chunks that have waited.
+func (s *screen) offerSpare() {
+	waited := s.spare
+	s.spare = nil
+	for _, c := range waited {
 		s.offerSmall(c)
 	}
-	s.spare = nil
+}
+
+// fullWillBring reports whether the full picture is back, and is expected to bring the second of a small chunk in time.
+// That chunk then waits. If it always went first, every full keyframe would come too late to take the screen.
+func (s *screen) fullWillBring(c played) bool {
+	return !s.needed && s.fullState == playout.Live && s.newestFull.precedes(c.at)
+}
+
+// passOverdue shows the small chunks that cannot wait any longer for the full picture to take over, and returns when the next is due.
+func (s *screen) passOverdue(now unit.Instant) unit.Instant {
+	for len(s.spare) > 0 && !s.fullShows() {
+		if due := s.spare[0].at.lastChance(); now < due {
+			return due
+		}
+		s.passOldestSpare()
+	}
+	return unit.Never
+}
+
+func (s *screen) passOldestSpare() {
+	if c := s.spare[0]; s.lastSmall.precedes(c.at) {
+		s.passSmall(c)
+	}
+	s.spare = s.spare[1:]
 }
 
 // advance does what is due while the small picture stands in, and returns when to call it next.
 func (s *screen) advance(now unit.Instant) unit.Instant {
-	next := unit.Never
+	next := s.passOverdue(now)
 	if s.standsIn && s.fullShows() {
-		next = s.upAt.began.Add(playout.MaxLag - time.Second) // the last second before upAt is too old then
+		next = s.upAt.lastChance() // the last second before upAt is too old then
 	}
 	if now >= next {
 		s.retireSmall()
@@ -178,6 +213,8 @@ func (s *screen) offerSmall(c played) {
 	}
 	switch {
 	case !s.lastSmall.precedes(c.at):
+	case !s.fullShows() && s.smallPlayed && (len(s.spare) > 0 || s.fullWillBring(c)):
+		s.spare = append(s.spare, c)
 	case !s.fullShows():
 		s.passSmall(c)
 	case c.at.precedes(s.upAt):
@@ -234,8 +271,15 @@ func (s fullSink) Play(c *chunk.Chunk) {
 	if s.fullShows() && !chunk.Follows(s.lastFull.Seq, c.Seq) {
 		s.need(true)
 	}
+	smallShowed := !s.fullShows()
+	for smallShowed && len(s.spare) > 0 && s.spare[0].at.precedes(full.at) {
+		s.passOldestSpare()
+	}
 	s.full.Play(c)
 	s.noteFull(full)
+	if smallShowed {
+		s.offerSpare()
+	}
 }
 
 type smallSink struct{ *screen }

@@ -38,12 +38,14 @@ func (w *news) round(now unit.Instant) {
 
 // pause returns how often a viewer that asks for no place, and gets neither picture, asks for news. It is zero for any other.
 // Nobody would tell such a viewer that the show has ended, or that an origin which has taken over sends no small picture.
-func (w *news) pause() time.Duration {
+func (w *news) pause(now unit.Instant) time.Duration {
 	u, small := w.u, w.u.small()
 	switch {
 	case u.rest.forgone && small != nil && !showing(small.player.State()):
 		return tuning.OrphanRetry
-	case u.node.Small() || !u.rest.resting() && !u.indoors.StayIn || u.parent.link != nil || small != nil && small.parent.link != nil:
+	case u.node.Small() || u.parent.link != nil || small != nil && small.monitor.flowing(now):
+		return 0
+	case !u.rest.resting() && !u.indoors.StayIn && !u.standing.quiet(now):
 		return 0
 	case u.player.State() == playout.Ended:
 		return tuning.EndedRetry
@@ -53,7 +55,7 @@ func (w *news) pause() time.Duration {
 
 // keepInTouch asks the origin for news at that pace.
 func (w *news) keepInTouch(now unit.Instant) {
-	u, pause := w.u, w.pause()
+	u, pause := w.u, w.pause(now)
 	if pause == 0 {
 		w.checkAt = 0
 		return

@@ -20,7 +20,7 @@ type claim struct {
 	trustedSince unit.Instant
 	roundTrip    time.Duration // the mean, to peers that were not chosen for being near
 	roundTrips   int
-	// standsIn says that this is the small picture's node of a viewer that is losing the full one.
+	// standsIn says that this is the small picture's node of a viewer that has been watching, and lacks the full one.
 	standsIn bool
 }
 
@@ -44,10 +44,10 @@ func (c *claim) newcomer() bool {
 	return state == playout.Joining || state == playout.Queued
 }
 
-// joiner reports whether the node must wait behind those who are watching. A viewer that is losing the full picture is one of those in both trees.
+// joiner reports whether the node must wait behind those who are watching. A viewer that has played either picture is one of those in both trees.
 func (c *claim) joiner() bool { return c.newcomer() && !c.standsIn }
 
-// StandsIn says whether the viewer is losing the full picture, so that it depends on u, which gets the small one.
+// StandsIn says whether the viewer has been watching and now depends on u, which gets the small picture.
 func (u *Upstream) StandsIn(standsIn bool) { u.claim.standsIn = standsIn }
 
 // age returns how long the node has been playing and has not failed its children.

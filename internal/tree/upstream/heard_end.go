@@ -22,6 +22,7 @@ func (e *heardEnd) take(proof *chunk.Proof, verifier chunk.Verifier) {
 }
 
 // Witness returns the proof that the viewer shows to an origin, which may have lost its disk: that of its newest slice, or nil.
+// That is the small picture's if the viewer has had nothing else of the last run.
 // It holds back an end that was overruled, since a viewer without a place gets no slice to replace that with.
 func (u *Upstream) Witness() *chunk.Proof {
 	a, proof := &u.asker, u.asker.witness
@@ -30,6 +31,11 @@ func (u *Upstream) Witness() *chunk.Proof {
 	}
 	if proof != nil && a.overruled != nil && *proof == *a.overruled && !u.node.Bulletins.Newest.Ended {
 		proof = u.player.PlayedProof() // it still tells which numbers are taken
+	}
+	if !u.node.Small() && u.twin != nil {
+		if small := u.twin.player.PlayedProof(); small != nil && (proof == nil || small.Epoch() > proof.Epoch()) {
+			proof = small
+		}
 	}
 	return cmp.Or(u.heardEnd(), proof)
 }

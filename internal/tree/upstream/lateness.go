@@ -34,7 +34,8 @@ func (l *lateness) advance(now unit.Instant) {
 	case l.since == 0:
 		l.since = now
 	}
-	useless := cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience) >= tuning.SmallAudience || n.Quitting || u.indoors.Member || n.Bulletins.Newest.Ended || u.shortfall.proven() || u.parent.last.ID.IsZero()
+	watchingHere := min(cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience), n.Position.Audience) // the bulletin counts both pictures
+	useless := watchingHere >= tuning.SmallAudience || n.Quitting || u.indoors.Member || n.Bulletins.Newest.Ended || u.shortfall.proven() || u.parent.last.ID.IsZero()
 	if to := u.asker.originAddr(); !useless && to.IsValid() && now.Sub(l.since) < tuning.TellLateFor && now.Sub(l.toldAt) >= tuning.TellLateEvery {
 		l.toldAt = now
 		m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Late: true}

@@ -62,7 +62,7 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 	fed := now.Sub(u.monitor.progressAt) < tuning.StarvedAfter
 	expected := u.outlook.expected(now, late, fed)
 	switch {
-	case !u.player.Admitted() || u.player.Clock.Now(now) == 0:
+	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.rest.resting():
 		return false
 	case u.rest.resting() || f.urgent && f.intent == wire.Need:
 		return true

@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tuning"
 )
 
 const (
@@ -49,7 +50,7 @@ func (r *rest) round(now unit.Instant) {
 	case r.forgone:
 		r.until, r.returnsTo = now, wire.Join
 		r.withdraw(now)
-	case r.resting() && (now >= r.ends() || u.finder.active || u.parent.link != nil):
+	case r.resting() && (now >= r.ends() && !r.awaitsSmall(now) || u.finder.active || u.parent.link != nil):
 		r.until = 0
 		if !u.finder.active && u.parent.link == nil {
 			u.finder.restart(now, r.returnsTo)
@@ -99,7 +100,14 @@ func (u *Upstream) Forgo(now unit.Instant, forgo bool) {
 
 // LineIsSlow reports whether the viewer's line is thought too slow for the stream.
 func (u *Upstream) LineIsSlow(now unit.Instant) bool {
-	return u.shortfall.proven() || u.shortfall.suspect() || u.WaitCause(now) == ForDownload
+	return u.blamesLine(now) || u.shortfall.suspect() && !u.Idle(now) || u.WaitCause(now) == ForDownload
+}
+
+// blamesLine reports whether the line was found too slow, and that verdict still stands. A slow parent looks the same as a slow line,
+// so the verdict lapses if the viewer finds no place in which to test it again, unless the small picture confirms it.
+func (u *Upstream) blamesLine(now unit.Instant) bool {
+	untested := u.finder.active && u.Idle(now) && now.Sub(u.finder.began) > tuning.QueuedAfter
+	return u.shortfall.proven() && (!untested || u.rest.width == TooNarrow)
 }
 
 // ends returns when the present rest does.
@@ -113,16 +121,37 @@ func (r *rest) ends() unit.Instant {
 	return max(r.until, r.began.Add(awaitWidthFor))
 }
 
+// awaitsSmall reports whether the small picture has yet to make up the time that the last try cost it. Another try would leave the viewer dark.
+func (r *rest) awaitsSmall(now unit.Instant) bool {
+	small := r.u.small()
+	return small != nil && small.parent.link != nil && small.player.Lateness(now) > cutOffLate && now.Sub(r.began) < recoveredAfter
+}
+
 // dueForSmall is due for a viewer that can play the small picture. A mistake costs it little, and each second in which the full one fills its line may be dark.
 func (r *rest) dueForSmall(now unit.Instant) bool {
 	u, line := r.u, &r.u.shortfall
 	switch {
 	case u.detached() && r.width == TooNarrow && (r.began == 0 || now.Sub(r.began) < narrowRest):
 		return true
+	case r.starvesSmall(now):
+		return true
 	case u.player.Admitted() && !line.tooSlow:
 		return line.suspect() && (r.width == TooNarrow || line.chokedAgain > 0 && u.player.Lateness(now) > fedLate)
 	}
 	return line.swamped && u.down.Children.OnlyHeld()
+}
+
+// starvesSmall reports whether the full picture comes too slowly to be played, and the small one does not get through beside it.
+// That needs no second sender and no sample of the small picture, and a viewer on a full line may get neither.
+func (r *rest) starvesSmall(now unit.Instant) bool {
+	u, small := r.u, r.u.small()
+	if small == nil || u.parent.link == nil || u.shortfall.choked < chokedFor || u.player.Lateness(now) <= chokedLate {
+		return false
+	}
+	if small.parent.link == nil { // the line may be too full for its requests
+		return u.player.State() == playout.Behind
+	}
+	return small.monitor.trouble >= slow || small.shortfall.choked > 0 || u.player.State() == playout.Behind
 }
 
 // HasSmall says whether the viewer can play the small picture, and what that has shown of its line.

@@ -60,8 +60,10 @@ func (s *spacing) arrived(now unit.Instant, p *wire.Packet) {
 
 // acquitWideLine forgets that the downlink seemed full, if the small picture is all that it carries and comes in bursts as fast as the full one.
 // The queue is then at the parent, and a viewer that blamed its own line would stay there however late it got.
+// Bursts prove nothing over TCP, which makes them on any line, or on a line that has just failed to carry the full picture.
 func (u *Upstream) acquitWideLine() {
-	if u.shortfall.spacing.width == MayBeWide && u.twin.parent.link == nil {
+	telling := !u.node.Conns.NAT.Traits().OverTCP && !u.twin.shortfall.tooSlow
+	if telling && u.shortfall.spacing.width == MayBeWide && u.twin.parent.link == nil {
 		u.downlink.fullAt = 0
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/waitlist"
 	"umbra/internal/tuning"
@@ -139,9 +140,21 @@ func (u *Upstream) countsInSmall(now unit.Instant) bool {
 func (u *Upstream) NewestNotes() []byte {
 	if u.twin != nil {
 		own, theirs := u.player.NotesSlice(), u.twin.player.NotesSlice()
-		if theirs != nil && (own == nil || own.Run == theirs.Run && own.Time < theirs.Time || own.Run != theirs.Run && !showing(u.player.State())) {
+		if theirs != nil && (own == nil || u.signedLater(theirs, own)) {
 			return u.twin.player.Notes()
 		}
 	}
 	return u.player.Notes()
+}
+
+// signedLater reports whether slice a is newer than b, which may be of the other picture. Two runs' clocks cannot be compared,
+// so the run that last told the time comes first, and then the higher epoch.
+func (u *Upstream) signedLater(a, b *chunk.Slice) bool {
+	switch present := u.Clock().Run; {
+	case a.Run == b.Run:
+		return a.Time > b.Time
+	case a.Run == present || b.Run == present:
+		return a.Run == present
+	}
+	return a.Pos.Epoch() > b.Pos.Epoch()
 }

@@ -132,13 +132,15 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	}
 	switch m := p.Msg.(type) {
 	case nil:
-		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
+		// A queue in TCP may come from a window that is too small for the full picture, and a nearer parent would cure that.
+		mayBeWindow := u.node.Conns.NAT.Traits().OverTCP && !u.node.Small()
+		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, mayBeWindow)
 		if u.node.Small() {
 			u.acquitWideLine()
 			u.twin.downlink.alsoCarried(p.Size())
 			u.twin.shortfall.alsoCarried(now, p.Size())
 		}
-		if _, lost := l.Counts(); !u.node.Conns.NAT.Traits().OverTCP { // a queue in TCP says nothing of the line
+		if _, lost := l.Counts(); !mayBeWindow || u.rest.hasSmall { // a mistake then costs only the full picture, until the next try
 			u.shortfall.met(l.NewestQueue()-u.node.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
 		}
 		u.shortfall.arrived(now, l.Peer.ID, p, u.node.Store.Head(), u.node.Rate)
@@ -202,7 +204,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		m.Head, m.Want = u.parent.want(now)
 		// A parent that has told this node to go has not failed by falling silent, so its own slot is not free.
 		m.Lead, m.Silent = u.monitor.lead, u.monitor.trouble == silent && !u.finder.urgent
-		if intent == wire.Join {
+		if intent == wire.Join && !u.node.Small() {
 			m.Played = u.player.Played
 		}
 		m.MaySkip, m.Permit, m.Newcomer = u.finder.maySkip(now), l.Peer.Permit, u.claim.joiner()
@@ -335,6 +337,9 @@ func (u *Upstream) Round(now unit.Instant) {
 // Woke says that the machine slept, so that the origin's time must be asked for again.
 func (u *Upstream) Woke(now unit.Instant) {
 	u.player.Clock.Unset()
+	if u.twin != nil { // it may have left its tree, and then nobody else tells it
+		u.twin.player.Clock.Unset()
+	}
 	u.claim.trustedSince = now
 }
 

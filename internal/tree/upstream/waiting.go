@@ -47,7 +47,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ""
 	case u.indoors.StayIn && u.parent.link == nil && (state == playout.Queued || state == playout.Behind && u.indoors.Barred):
 		return u.indoors.waitCause()
-	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (state == playout.Queued || state == playout.Behind):
+	case (u.rest.resting() || u.blamesLine(now) && u.monitor.trouble != silent) && (state == playout.Queued || state == playout.Behind):
 		return ForDownload
 	case state == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
 		return ForRoom // its questions are answered, and there is no place

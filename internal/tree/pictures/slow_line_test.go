@@ -1,0 +1,90 @@
+package pictures
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
+	"umbra/internal/stream/chunk"
+)
+
+// expectNoDarkSecond passes a minute, and checks that the viewer played all of it.
+func (h *home) expectNoDarkSecond() {
+	h.Helper()
+	from := h.above.last.Seq
+	h.run(70)
+	for seq := from; seq < from+60; seq++ {
+		if _, played := h.seconds[seq]; !played {
+			h.Fatalf("second %d was dark", seq-from)
+		}
+	}
+}
+
+// Below the origin there is no second sender to try. A browser gets its datagrams in bunches, so their spacing shows nothing either.
+func TestTheFullPictureGivesWayOnALineThatItFills(t *testing.T) {
+	for _, rate := range []unit.Rate{500 * unit.Kbps, 600 * unit.Kbps, unit.Mbps} {
+		t.Run(fmt.Sprint(rate.InMbps(), " Mbps"), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.run(10)
+			h.rate, h.bunch, h.queue = rate, 50*time.Millisecond, 200*time.Millisecond
+			h.run(5)
+			h.expectNoDarkSecond()
+			h.expect(chunk.Small, SlowLine)
+		})
+	}
+}
+
+type carrier nat.Traits
+
+func (c carrier) Traits() nat.Traits { return nat.Traits(c) }
+
+func newHomeOverTCP(t *testing.T, rate unit.Rate) *home {
+	h := newHome(t, rate)
+	cfg := h.viewer.cfg
+	h.originCfg.Carrier, cfg.Carrier = carrier{ListensOnTCP: true}, carrier{OverTCP: true}
+	h.origin, h.viewer = NewOrigin(h.now, h.originCfg, h.above), NewViewer(h.now, cfg, eye{h.below, h, chunk.Full})
+	return h
+}
+
+func TestASlowLineOverTCPKeepsTheSmallPicture(t *testing.T) {
+	for name, first := range map[string]unit.Rate{"from the start": 500 * unit.Kbps, "after it has slowed down": fastLine} {
+		t.Run(name, func(t *testing.T) {
+			h := newHomeOverTCP(t, first)
+			h.run(10)
+			h.rate = 500 * unit.Kbps
+			h.run(5)
+			h.expectNoDarkSecond()
+			h.expect(chunk.Small, SlowLine)
+		})
+	}
+}
+
+func TestALineIsNotCalledSlowOnceThatCannotBeTestedAgain(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.run(10)
+	h.rate = unit.Mbps
+	h.run(10)
+	h.expect(chunk.Small, SlowLine)
+	h.rate, h.cutsFull = fastLine, true
+	h.run(20)
+	h.expect(chunk.Small, LostPlace)
+	if byNeed := h.origin.Status(h.now).Origin.SmallByNeed; byNeed != 0 {
+		t.Errorf("the origin counts %d who need the small picture", byNeed)
+	}
+}
+
+func TestALineThatBarelyCarriesTheSmallPictureMakesUpAnOutage(t *testing.T) {
+	for _, queue := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		t.Run(fmt.Sprint("a queue of ", queue), func(t *testing.T) {
+			h := newSaver(t)
+			h.rate, h.queue = 400*unit.Kbps, queue
+			h.run(5)
+			h.cutsSmall = true
+			h.run(2)
+			h.cutsSmall = false
+			h.expectNoDarkSecond()
+		})
+	}
+}
