@@ -18,6 +18,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)
 - [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)
+- [The replay did not say that seconds might be from off air](replay-silent-about-doubtful-seconds.md)
 - [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
 - [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)
 - [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)

@@ -265,6 +265,8 @@ export const sentences = {
   "The archive may have more than the keepers in reach list.": "قد يحتوي الأرشيف على أكثر مما يسرده الحافظون المتاحون.",
   "This is all that can be fetched now.": "هذا كل ما يمكن جلبه الآن.",
   "The replay is waiting for the keepers.": "الإعادة تنتظر الحافظين.",
+  "For {} of the recording, nobody knows whether the show was on air.": "في {} من التسجيل لا يُعرف هل كان البث على الهواء.",
+  "The replay may play too much there, or too little.": "قد تعرض الإعادة هناك أكثر مما ينبغي أو أقل.",
   "The replay skips {}, because earlier pictures are missing there.": "تتخطى الإعادة {}، لأن صورًا سابقة مفقودة هناك.",
   "This is all that has been archived.": "هذا كل ما أُرشف.",
   "If more comes, the replay goes on.": "إذا وصل المزيد فستستمر الإعادة.",

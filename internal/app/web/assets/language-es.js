@@ -262,6 +262,8 @@ export const sentences = {
   "The archive may have more than the keepers in reach list.": "El archivo puede tener más de lo que enumeran los custodios al alcance.",
   "This is all that can be fetched now.": "Esto es todo lo que se puede obtener ahora.",
   "The replay is waiting for the keepers.": "La grabación está esperando a los custodios.",
+  "For {} of the recording, nobody knows whether the show was on air.": "En {} de la grabación no se sabe si la emisión estaba en el aire.",
+  "The replay may play too much there, or too little.": "Ahí puede sobrar o faltar algo.",
   "The replay skips {}, because earlier pictures are missing there.": "La grabación se salta {}, porque ahí faltan imágenes anteriores.",
   "This is all that has been archived.": "Esto es todo lo que se ha archivado.",
   "If more comes, the replay goes on.": "Si llega más, la grabación continuará.",

@@ -262,6 +262,8 @@ export const sentences = {
   "The archive may have more than the keepers in reach list.": "L’archive contient peut-être plus que ce qu’indiquent les gardiens joignables.",
   "This is all that can be fetched now.": "C’est tout ce qui peut être récupéré pour le moment.",
   "The replay is waiting for the keepers.": "La rediffusion attend les gardiens.",
+  "For {} of the recording, nobody knows whether the show was on air.": "Pour {} de l’enregistrement, on ignore si l’émission était à l’antenne.",
+  "The replay may play too much there, or too little.": "La rediffusion peut y montrer trop ou trop peu.",
   "The replay skips {}, because earlier pictures are missing there.": "La rediffusion saute {}, car il y manque des images antérieures.",
   "This is all that has been archived.": "C’est tout ce qui a été archivé.",
   "If more comes, the replay goes on.": "Si la suite arrive, la rediffusion continuera.",

@@ -196,6 +196,8 @@ async function play() {
   try {
     const { chunks, unavailable, current, notes = [], not_seen_live = [] } = await askForShow();
     const undecodable = notes.filter(({ kind }) => kind === "no-keyframe").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
+    const unsure = notes.filter(({ kind }) => kind === "maybe-off-air" || kind === "maybe-on-air").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
+    say("air-unknown", unsure ? `For ${plural(unsure, "second")} of the recording, nobody knows whether the show was on air. The replay may play too much there, or too little.` : "", "degraded");
     notSeenLive = not_seen_live;
     if (!chunks && !unavailable) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
