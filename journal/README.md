@@ -15,6 +15,7 @@ describes the product as it is today.
 ## Encoders, players and pages
 
 - [Sending from the field](sending-from-the-field.md)
+- [Keeping what is not archived](keeping-what-is-not-archived.md)
 - [Making the small picture](small-picture-source.md)
 - [Two pictures in one player](two-pictures-one-player.md)
 - [Planning for two pictures](small-picture-plan.md)

@@ -107,12 +107,6 @@ func TestAnSRTEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 	}
 }
 
-// recordingRig is a rig whose Sink is a Recorder.
-type recordingRig struct{ *rig }
-
-func (recordingRig) HoldUntil(time.Time) {}
-func (recordingRig) Full() bool          { return false }
-
 // sendWithLatency sends a stream at once, and returns when the listener has all of it.
 func sendWithLatency(r *rig, l *SRTListener, stream []byte, latency time.Duration) srt.Conn {
 	config := srt.DefaultConfig()
@@ -153,8 +147,7 @@ func TestPicturesAreDatedBeforeTheLatencyThatAnSRTEncoderAsksFor(t *testing.T) {
 
 func TestARecorderThatIsStoppedTakesWhatSRTStillHolds(t *testing.T) {
 	t.Parallel()
-	r, source := newRig(t), encode(t, good+"-t 1")
-	r.Ingest = New(Config{Sink: recordingRig{r}, Key: testKey, Rate: r.rate, Health: r.health, Log: r.switcher.log})
+	r, source := newRecorderRig(t).rig, encode(t, good+"-t 1")
 	l, err := r.ListenSRT("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

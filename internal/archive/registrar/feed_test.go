@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 func TestAChunkThatFindsTheQueueAndTheDiskFullIsShelteredAndMarked(t *testing.T) {
@@ -81,5 +83,18 @@ func TestViewersDoNotWaitForASlowDisk(t *testing.T) {
 			t.Errorf("viewers waited %v", took)
 		}
 		time.Sleep(time.Second)
+	})
+}
+
+func TestAChunkOutlastsAPowerCutThoughTheDiskIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, wakes := fakedisk.New(), make(chan struct{})
+		defer close(wakes)
+		save(t, fsys, func(bool) error { <-wakes; return nil })
+		var seen error
+		if afterPowerCut(t, fsys) == 0 {
+			seen = errors.New("viewers may play it, and the next start does not have it")
+		}
+		knownbug.Open(t, "If the origin's disk hangs while no keeper and no backup is on, a power cut loses seconds that viewers have played.", seen)
 	})
 }

@@ -1,0 +1,59 @@
+package ingest
+
+// What an encoder has handed over, and no Sink gets in time.
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"umbra/internal/stream/media"
+	"umbra/lab/knownbug"
+)
+
+func TestARecorderGetsThePicturesBeforeTheFirstSound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorderRig(t)
+		c := r.camera("a")
+		c.expectSound()
+		c.film(t, 10, 30)
+		var seen error
+		if got := r.written(); got < 10 {
+			seen = fmt.Errorf("it has %d of 10 pictures", got)
+		}
+		if r.finish(c.session, nil); r.written() != 10 {
+			t.Errorf("even without a crash it has %d of 10 pictures", r.written())
+		}
+		knownbug.Open(t, "A sender that is killed before a new connection's sound has begun loses up to a second of pictures that it had read.", seen)
+	})
+}
+
+func TestTheSoundOfALongPauseIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("a")
+		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+		var sent, kept media.Ticks
+		for at := media.Ticks(0); at < 40*media.Second; at += frame {
+			for ; sent < at; sent += aacFrame {
+				c.sound(stampAt(sent), []byte{1})
+			}
+			if c.dts = at; at >= 4*media.Second && at < 32*media.Second {
+				time.Sleep(frame.Duration())
+			} else {
+				c.shoot(at%media.Second == 0, frame)
+			}
+		}
+		for _, content := range r.contents() {
+			kept += media.Ticks(len(content.Audio)) * aacFrame
+		}
+		var seen error
+		if missing := sent - kept; missing > 29*media.Second {
+			t.Errorf("%v of sound is missing, which is more than the pause", missing.Duration())
+		} else if missing > media.Second {
+			seen = fmt.Errorf("%v of sound is missing", missing.Duration())
+		}
+		knownbug.Open(t, "If the picture stops for over 25 s, the sound of that time is not archived.", seen)
+	})
+}
