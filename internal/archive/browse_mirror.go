@@ -256,11 +256,20 @@ func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive ht
 		view, err := s.view(r.Context(), archive)
 		if err != nil {
 			return err
-		} else if !view.Coverage.Current || !view.StillCurrent(r.Context(), time.Now()) {
+		}
+		if current := view.Coverage.Current && view.StillCurrent(r.Context(), time.Now()); !current && !hadTime(r.Context(), archive, item, has) {
 			return fmt.Errorf("your file is later than the one in this list, and %w. If a download of it broke off, delete it", client.ErrNotCurrent)
 		}
 	}
 	return s.transfers.serve(r, item, func() error { return s.serveInFolder(w, r, archive, item, name) })
+}
+
+// hadTime reports whether an item's bytes were once added with the given time, to the second.
+func hadTime(ctx context.Context, archive httpSource, item catalogue.Item, at time.Time) (had bool) {
+	archive.Fetcher.Index.Search(ctx, catalogue.Filter{Wanted: []string{item.Path()}}, func(_ catalogue.Signed, versions []catalogue.Item) {
+		had = had || slices.ContainsFunc(versions, func(v catalogue.Item) bool { return v.Hash == item.Hash && time.Unix(0, v.Time).Unix() == at.Unix() })
+	})
+	return had
 }
 
 // serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.

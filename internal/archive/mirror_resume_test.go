@@ -2,15 +2,18 @@ package archive_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 )
 
 // askAsWget returns the status of a download of the frame with one more header.
@@ -80,4 +83,38 @@ func TestAnOldListTakesNoNameFromAVersionThatIsTheNewestAgain(t *testing.T) {
 		(&client.Download{Fetcher: reader.Fetcher, Root: root, CheckReplace: check, Done: func(catalogue.Item, string, error) {}}).Run(t.Context(), old)
 		sameFile(t, filepath.Join(dir, old[0].Path()), right)
 	}
+}
+
+func TestWgetIsNotRefusedAFileWhoseTimeWasSetBack(t *testing.T) {
+	s := newSwarm(t, 3)
+	name, first := strings.TrimPrefix(frame, "east/night/"), time.Unix(1_700_000_000, 0)
+	dir := frames(t, map[string][]byte{name: noise(10)})
+	for _, at := range []time.Time{first, first.Add(-time.Hour)} {
+		must(t, os.Chtimes(filepath.Join(dir, name), at, at))
+		job := station.AddJob{Paths: []string{dir}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+		s.awaitCheckpointOnKeepers(during(func() { must(t, s.addAs(t.Context(), s.authority(), job, ignore)) }).to)
+	}
+	s.origin.stop()
+	page := s.keepers[0].peer.Handler()
+	s.await("the file is served", func() bool { return s.askAsWget(page, "Range", "") == http.StatusOK })
+	if status := s.askAsWget(page, "If-Modified-Since", first.UTC().Format(http.TimeFormat)); status != http.StatusOK {
+		t.Errorf("a file with the first time gives %d", status)
+	}
+}
+
+func TestAWithdrawnFileMakesWayForAFolderOfItsName(t *testing.T) {
+	s := newSwarm(t, 3)
+	file, inside, reader, dir := noise(10), noise(10), s.reader(), t.TempDir()
+	s.add(map[string][]byte{"x": file})
+	s.getInto(dir, s.link)
+	s.withdrawBytes(file)
+	s.add(map[string][]byte{"x/y": inside})
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	found, err := client.Select(t.Context(), reader, catalogue.Filter{}, nil)
+	must(t, err)
+	(&client.Download{Fetcher: reader.Fetcher, Root: root, Withdrawn: found.Withdrawn, Done: func(catalogue.Item, string, error) {}}).Run(t.Context(), found.Items)
+	sameFile(t, filepath.Join(dir, "east/night/x/y"), inside)
+	sameFile(t, filepath.Join(dir, fmt.Sprintf("east/night/x.~%x~", found.Withdrawn[0].Hash[:4])), file)
 }

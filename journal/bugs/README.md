@@ -489,6 +489,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch failed because its folder was away for a moment](watch-share-away.md)
 - [`add --watch` took a long capture for a temporary file](watch-skips-long-capture.md)
 - [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
+- [wget was refused a file whose time had been set back](wget-and-a-time-set-back.md)
 - [wget could not mend its own short file while the origin was off](wget-never-mends-short-file.md)
 - [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
@@ -501,6 +502,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Withdrawing by SHA-256 took every name with those bytes](withdraw-hash-takes-other-names.md)
 - [No file could be withdrawn while an edition was out of reach](withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](withdrawals-slow-pages.md)
+- [A withdrawn file kept `get` from making a folder of its name](withdrawn-file-blocks-folder.md)
 - [`get --replace` put a withdrawn version over its correction](withdrawn-version-replaces-correction.md)
 - ["Within" refused "5 seconds"](within-refuses-words.md)
 - [A click on a frozen origin overwrote the other origin's decision](woken-origin-overwrites.md)

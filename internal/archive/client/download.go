@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Download struct {
 	Replace bool
 	// CheckReplace, if set, can forbid that for an item.
 	CheckReplace func(catalogue.Item) error
+	// Withdrawn are items that an earlier run may have written. One whose name a folder now needs gets its marked name.
+	Withdrawn []catalogue.Item
 	// Timeout is how long to keep retrying a shelf whose holders give nothing. The time for which they have
 	// given nothing of other shelves counts too, so that a run waits only once for each outage.
 	Timeout time.Duration
@@ -98,6 +101,13 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		targets[e] = append(targets[e], t)
 	}
 	taken := slices.Sorted(slices.Values(names))
+	for _, it := range d.Withdrawn {
+		plain := plainName(system, it)
+		folder := filepath.FromSlash(plain + "/")
+		if i, _ := slices.BinarySearch(taken, folder); i < len(taken) && strings.HasPrefix(taken[i], folder) {
+			d.moveAside(system, target{Item: it, name: filepath.FromSlash(markedName(plain, it))}, it)
+		}
+	}
 	for i, name := range names {
 		marked := filepath.FromSlash(markedName(plainName(system, items[i]), items[i]))
 		if _, isTaken := slices.BinarySearch(taken, marked); !isTaken && items[i].ReplacedAt != 0 {
