@@ -3,12 +3,16 @@
 package e2e
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"umbra/lab/knownbug"
 )
 
 // expectRefusedStart starts an origin, which must exit with an error that has these words.
@@ -106,4 +110,75 @@ func TestABackupsTokenOutlastsARestartButNoReplacement(t *testing.T) {
 	if backup.takesToken(printed) {
 		t.Error("it works after the token was replaced")
 	}
+}
+
+// A tunnel's end connects from the origin's own computer.
+func TestARestoredOriginTakesNoOldSecretThroughATunnel(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	folder := folderWithKeyOf(t, first)
+	replaceSecrets(t, first).stop()
+	var seen error
+	if first.rebooted().startAgain("--data", folder).takesToken(first.Token) {
+		seen = errors.New("the token that was replaced works")
+	}
+	knownbug.Open(t, "Until it has heard from its peers, a restored origin takes its old token and stream key through a tunnel that ends on its computer.", seen)
+}
+
+func TestARestoredOriginShowsNothingAfterAnEndThatItsKeepersHave(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	keepers := startKeepers(t, origin, 3)
+	origin.waitForThreeKeepers()
+	origin.control("end", "", http.StatusNoContent)
+	for _, n := range append(keepers, origin) {
+		n.stop()
+	}
+	origin = origin.startAgain("--data", folderWithKeyOf(t, origin))
+	encoder, viewer := publish(t, origin.RTMPURL), startViewer(t, origin.Link)
+	var seen error
+	eventually(t, "the encoder to be refused, or played", func() bool {
+		if viewer.status().State == "live" {
+			seen = errors.New("a viewer plays")
+		}
+		return seen != nil || encoder.exited()
+	})
+	knownbug.Open(t, "After an end, an origin that has lost its disk puts an encoder on its own computer on air until a peer tells it of that end.", seen)
+}
+
+func TestAnOriginThatIsOnlyVouchedForConfirmsNoSecretToTheOther(t *testing.T) {
+	t.Parallel()
+	one, two := ownPort(t), ownPort(t)
+	first := startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two)
+	folder := folderWithKeyOf(t, first)
+	first.stop()
+	restored := first.startAgain("--data", folder)
+	eventually(t, "the vouching", func() bool { return umbra(t, "archive", "vouch", "--data", folder).Run() == nil })
+	restored.control("programme", `{"title":"Luxor"}`, http.StatusNoContent)
+	backup := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--http", ":0")
+	if takesToken(t, fromAfar(t, backup.HTTP), first.Token) || restored.takesToken(first.Token) { // the first call waits for the two to meet
+		t.Error("the old token works")
+	}
+	restored.control("keep-secrets", "", http.StatusNoContent)
+	eventually(t, "the backup to follow", func() bool { return takesToken(t, fromAfar(t, backup.HTTP), first.Token) })
+}
+
+func TestARestoredOriginsUsualReopenFlagWaitsForKeepersThatAreOff(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t), "--reopen")
+	keepers := startKeepers(t, origin, 3)
+	origin.waitForThreeKeepers()
+	origin.control("end", "", http.StatusNoContent)
+	origin = replaceSecrets(t, origin)
+	waitForSealedSecrets(t, keepers[0]) // and so the end, which came before
+	origin.kill()
+	for _, keeper := range keepers {
+		keeper.stop()
+	}
+	origin = origin.startAgain("--data", folderWithKeyOf(t, origin))
+	time.Sleep(65 * time.Second) // the length of their absence
+	for _, keeper := range keepers {
+		keeper.startAgain()
+	}
+	origin.waitState("ended")
 }

@@ -15,11 +15,11 @@ func SecretsMayBeOld(dataDir string) bool {
 }
 
 // InformedBy reports who has given the catalogue back what a lost or restored disk lacked.
-func (o *Origin) InformedBy() (other, keepers bool) {
+func (o *Origin) InformedBy() registrar.Informers {
 	if r := o.registrar.Load(); r != nil {
 		return r.InformedBy()
 	}
-	return false, false
+	return registrar.Informers{}
 }
 
 // HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.

@@ -518,3 +518,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that was replaced within 7 s was listed twice](quick-replacement-listed-twice.md)
 - [A server that took over 7 s to restart raised no warning](slow-restart-unreported.md)
 - [A rehearsal's viewers were counted in the show](rehearsals-viewers-counted.md)
+- [A restored origin took a leaked stream key through a tunnel](tunnel-lets-old-secrets-in.md)
+- [A restored origin's usual `--reopen` undid the end if its keepers were off](usual-reopen-flag-outlasts-its-minute.md)

@@ -36,6 +36,7 @@ func (o *origin) attachDirector() error {
 		o.applying.Lock()
 		defer o.applying.Unlock()
 		o.applySecrets()
+		o.tellOfHold()
 		o.settleReopen(s)
 		return o.reopening.at != 0
 	}})

@@ -65,14 +65,16 @@ func (o *origin) reopens() bool {
 // settleReopen lets a --reopen that proves to be new take back any end from before the start. It then shares that the flag is used.
 func (o *origin) settleReopen(s peer.Status) {
 	r, pair := &o.reopening, s.Origin.Pair
+	// An origin that holds its secrets has yet to hear from those who would know the flag, however long that takes.
+	waits := time.Now().Before(r.waitFor) || !r.waitFor.IsZero() && o.hold.on.Load()
 	switch set, want := o.director.Decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
 	case r.at == 0:
 		if set.Get(o.reopenFlagKey()).Value != want {
 			o.director.Merge(set.Next(s.OriginNow, o.reopenFlagKey(), want))
 		}
-	case time.Now().Before(r.waitFor) && o.toldFlagIsOld(set):
+	case waits && o.toldFlagIsOld(set):
 		r.at = 0
-	case time.Now().After(r.waitFor):
+	case !waits:
 		o.director.ReopenAt(r.at)
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/wait"
+	"umbra/internal/tree/decision"
 )
 
 const (
@@ -103,10 +105,33 @@ func (o *origin) hasHeardPeers() bool {
 	return o.FreshKey || o.keep.HeardKnownPeers() || o.director.AgreesWithOther()
 }
 
-// peersHaveConfirmed does not count the operator's vouching for the archive, which says nothing about secrets.
+// peersHaveConfirmed does not count the operator's vouching for the archive at either origin, which says nothing about secrets.
 func (o *origin) peersHaveConfirmed() bool {
-	byOther, byKeepers := o.keep.InformedBy()
-	return byOther || byKeepers && !o.hold.vouched
+	by, other := o.keep.InformedBy(), o.director.Decisions().Get(holdKey(o.cfg.Backup == nil)).Value
+	if by.Other && other == heldThoughVouched { // the archive may have taken that origin's word in place of the keepers'
+		return false
+	}
+	return by.Other && other == "" || by.Keepers && !o.hold.vouched
+}
+
+// holdKey has a value while the origin that it names holds its secrets.
+func holdKey(backup bool) decision.Key { return decision.KeyOf("hold", strconv.FormatBool(backup)) }
+
+// The values of holdKey say whether that origin's archive still waits for its keepers.
+const heldAndWaiting, heldThoughVouched = "waiting", "vouched"
+
+// tellOfHold keeps this origin's holdKey up to date.
+func (o *origin) tellOfHold() {
+	set, key, value := o.director.Decisions(), holdKey(o.cfg.Backup != nil), heldAndWaiting
+	switch {
+	case !o.hold.on.Load():
+		value = ""
+	case o.hold.vouched || o.keep.InformedBy().Operator:
+		value = heldThoughVouched
+	}
+	if set.Get(key).Value != value {
+		o.director.Merge(set.Next(0, key, value))
+	}
 }
 
 func (o *origin) applyAnswers() {

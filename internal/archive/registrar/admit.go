@@ -130,9 +130,14 @@ func (r *Registrar) DiskUnconfirmed() bool {
 // Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.
 func (r *Registrar) Informed() bool { return !r.mayHaveOldDisk() || r.parted.informed.Load() }
 
-// InformedBy is Informed without the operator's word, after which the registrar no longer knows whether keepers have answered.
-func (r *Registrar) InformedBy() (other, keepers bool) {
-	return r.parted.informed.Load(), !r.mayHaveOldDisk() && !r.takenAsWhole.Load()
+// Informers says who has answered for what the disk may have lacked. After the operator, the registrar no longer knows whether keepers have.
+type Informers struct{ Other, Keepers, Operator bool }
+
+// InformedBy is Informed in detail.
+func (r *Registrar) InformedBy() Informers {
+	whole := !r.mayHaveOldDisk()
+	vouched := r.takenAsWhole.Load() // read last, since it is set first
+	return Informers{Other: r.parted.informed.Load(), Keepers: whole && !vouched, Operator: vouched}
 }
 
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
