@@ -98,6 +98,7 @@ func TestASenderGoesOnRecordingWhenItsTelescopeIsRemoved(t *testing.T) {
 	eventually(t, "the sender to say that it is refused", func() bool {
 		return slices.ContainsFunc(senderStatus(east.process).Warnings, func(w health.Warning) bool { return w.Code == "send-refused" })
 	})
+	openPage(t, origin.HTTP).waitText("senders", "Refused")
 	origin.control("add-telescope", `{"name":"east"}`, 204)
 	awaitSender(east.process, sender.Live)
 }

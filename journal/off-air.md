@@ -156,3 +156,13 @@ In 72 more, with 15 or 18 viewers, the small picture and outages of 2.6 to 15 s,
 The "behind" of seed 7361 was no such limit. A joiner had a chunk of a run that died before it told the time, and played it as an hour old. It now waits for the next run.
 
 The checker excuses a decision only if its disk was lost before the other origin or three keepers had it. Seconds from off air are not owed to the archive, since they must not be in it.
+
+## What a silent partner leaves open
+
+An origin cannot tell a partner that is switched off from one that is cut off. These changes were weighed, and not built.
+
+| Change | Why not |
+| --- | --- |
+| Stop the show while the partner is silent, in case it was ended there | Every takeover would stop the show. |
+| Tell viewers "unsure" in place of "ended" while the partner is silent | The backup is switched off after every show, so "ended" would never last. Viewers would also need a new state. |
+| Answer an error to an end that the partner has not confirmed | The end is in effect, and a script at the surviving origin must be able to make it. `/status` and the console say that it is unconfirmed instead. |

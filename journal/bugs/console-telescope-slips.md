@@ -6,6 +6,6 @@
 
 **Cause.** It read the addresses only when it was unlocked, and never cleared a refusal.
 
-**Fix.** It asks before it removes a connected telescope, names the duplicate, reads the addresses when the list grows, and clears those refusals at a takeover.
+**Fix.** It asks before it removes a connected telescope, names the duplicate, reads the addresses when the list grows, and clears those refusals at a takeover. A removed telescope's sender is listed as "Refused", and no longer as silent.
 
-**Test.** TestTheConsoleAsksBeforeItRemovesATelescopeThatSends, TestARefusalToCutGoesWhenTheOriginTakesOver.
+**Test.** TestTheConsoleAsksBeforeItRemovesATelescopeThatSends, TestARefusalToCutGoesWhenTheOriginTakesOver, TestASenderGoesOnRecordingWhenItsTelescopeIsRemoved.

@@ -23,13 +23,15 @@ function troubleOf({ unsaved_s, lost_s }) {
   return [unsaved_s && "Its disk is full or faulty.", lost_s && `It has lost ${count(lost_s)} s.`].filter(Boolean).join(" ");
 }
 
-/** @param {Sender} sender */
-function row(sender) {
-  const [state, tone] = stateOf(sender);
+/** @param {Sender} sender @param {Telescope[]} telescopes */
+function row(sender, telescopes) {
+  const removed = !telescopes.some(({ name }) => name.toLowerCase() === sender.telescope.toLowerCase());
+  const [state, tone] = removed ? ["Refused", sender.waiting_s ? "degraded" : "plain"] : stateOf(sender);
+  const backlog = removed ? `Its telescope was removed, with ${count(sender.waiting_s)} s to deliver. Add that name again to take its video.` : backlogOf(sender);
   const trouble = troubleOf(sender);
   return make("div", {},
     make("p", {}, make("strong", { translate: "no" }, sender.telescope || "Main encoder"), " ", make("span", { class: "pill", "data-tone": tone }, state)),
-    make("p", { class: "quiet" }, `From ${sender.from}. ${backlogOf(sender)}`),
+    make("p", { class: "quiet" }, `From ${sender.from}. ${backlog}`),
     ...(trouble ? [make("p", { class: "lead", "data-tone": "critical" }, trouble)] : []));
 }
 
@@ -37,5 +39,5 @@ function row(sender) {
 export function showSenders(status) {
   const senders = status?.senders ?? [];
   show({ "senders-card": senders.length > 0 });
-  fill("senders", senders.map(row));
+  fill("senders", senders.map((sender) => row(sender, status?.telescopes ?? [])));
 }
