@@ -152,11 +152,22 @@ func TestAnOriginThatIsOnlyVouchedForConfirmsNoSecretToTheOther(t *testing.T) {
 	first := startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two)
 	folder := folderWithKeyOf(t, first)
 	first.stop()
-	restored := first.startAgain("--data", folder)
+	restored := first.startAgain("--data", folder, "--http", ":0")
 	eventually(t, "the vouching", func() bool { return umbra(t, "archive", "vouch", "--data", folder).Run() == nil })
 	restored.control("programme", `{"title":"Luxor"}`, http.StatusNoContent)
 	backup := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--http", ":0")
-	if takesToken(t, fromAfar(t, backup.HTTP), first.Token) || restored.takesToken(first.Token) { // the first call waits for the two to meet
+	eventually(t, "the backup to read the other's archive", func() bool {
+		var s struct {
+			Backup struct {
+				KnowsArchive bool `json:"knows_archive"`
+			}
+		}
+		restored.getJSON("/status", &s)
+		return s.Backup.KnowsArchive
+	})
+	startKeepers(t, restored, 3)
+	restored.waitForThreeKeepers()
+	if takesToken(t, fromAfar(t, backup.HTTP), first.Token) || takesToken(t, fromAfar(t, restored.HTTP), first.Token) {
 		t.Error("the old token works")
 	}
 	restored.control("keep-secrets", "", http.StatusNoContent)
