@@ -10,4 +10,4 @@
 
 **Other options and wrong turns.** Staying in the covered folder is simpler, but after a crash no start would ever see those seconds.
 
-**Test.** TestACardThatIsMountedLateIsRead.
+**Test.** TestACardThatIsMountedLateIsRead and TestTheRecordingMovesOntoACardThatIsMountedLateAndNeverBack.

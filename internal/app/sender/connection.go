@@ -98,7 +98,8 @@ func (c *connection) leave() {
 
 func (c *connection) ping() (err error) {
 	for ; err == nil; wait.For(c.ctx, pingEvery) {
-		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(c.spool.Status()), Leaving: c.leaving.Load()})
+		held := c.spool.Status()
+		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(held), Undecided: slices.ContainsFunc(held.Aside, spool.Aside.MayBeSent), Leaving: c.leaving.Load()})
 	}
 	return err
 }

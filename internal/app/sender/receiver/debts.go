@@ -58,11 +58,11 @@ func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, t
 	}
 	takenUp, a.takenUp = a.takenUp, nil
 	switch {
-	case ping.Leaving && (ping.Backlog.Seconds == 0 || a.offAir):
+	case ping.Leaving && !ping.Undecided && (ping.Backlog.Seconds == 0 || a.offAir):
 		return rpc.Settled, takenUp
 	case ping.Leaving:
 		return rpc.Stopped, takenUp
-	case a.offAir:
+	case a.offAir && !ping.Undecided:
 		return rpc.OffAir, takenUp
 	}
 	return rpc.Running, takenUp

@@ -38,6 +38,9 @@ type Aside struct {
 	Why    Reason
 }
 
+// MayBeSent reports whether the seconds may be wanted in this archive, and the user can still have them sent.
+func (a Aside) MayBeSent() bool { return a.Why != Foreign && a.Why != Undated && a.Why != ShutOut }
+
 // Reason tells the user why a tape is set aside, and what to do.
 type Reason string
 

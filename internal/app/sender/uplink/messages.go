@@ -60,6 +60,8 @@ type Ping struct {
 	Backlog Backlog
 	// Leaving says that the sender is about to exit.
 	Leaving bool
+	// Undecided says that it has set aside seconds which may belong to this show, and which its user can still have sent.
+	Undecided bool
 }
 
 // Backlog is what a sender still owes, and what it cannot deliver.
