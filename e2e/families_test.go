@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"umbra/internal/base/lacking"
@@ -129,8 +130,23 @@ func TestCopiesAreCountedFromAnotherAddressFamilyThanTheirHolders(t *testing.T) 
 	t.Parallel()
 	origin, _, _ := inBothFamilies(t, anyPort)
 	archiveCommand(t, 0, "verify", origin.Link, "east/frame", "--listen", anyPort)
-	err := umbra(t, "archive", "verify", origin.Link, "east/frame", "--listen", anyIPv6Port).Run()
-	knownbug.Open(t, "With only IPv4 or only IPv6, `add`, `verify` and `--retire` cannot use keepers that are open only in the other family.", err)
+	archiveCommand(t, 0, "verify", origin.Link, "east/frame", "--listen", anyIPv6Port)
+}
+
+func TestAStationAddsToKeepersOfAnotherAddressFamily(t *testing.T) {
+	t.Parallel()
+	origin, _, _ := inBothFamilies(t, anyPort)
+	station, frame := filepath.Join(t.TempDir(), "station"), filepath.Join(t.TempDir(), "frame")
+	must(t, umbra(t, "archive", "authorise", origin.Link, "--data", origin.data, "--telescope", "west", "--out", station).Run())
+	writeOld(t, frame, []byte("corona"))
+	add := start(t, umbra(t, "archive", "add", "--json", "--station", station, "--listen", anyIPv6Port, frame))
+	said := func(words string) bool { return strings.Contains(add.stdout.String(), words) }
+	eventually(t, "the station to succeed, or to find no host", func() bool { return said(`"archived"`) || said("0 of the 3 hosts") })
+	var seen error
+	if !said(`"archived"`) {
+		seen = errors.New("it reaches no keeper")
+	}
+	knownbug.Open(t, "With only IPv4 or only IPv6, `add` and `--retire` cannot use keepers that are open only in the other family.", seen)
 }
 
 func TestAKeeperWithBothAddressFamiliesPassesAFileOn(t *testing.T) {

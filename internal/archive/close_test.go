@@ -16,6 +16,7 @@ import (
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
 	"umbra/internal/tree/decision"
+	"umbra/lab/knownbug"
 )
 
 func TestAnArchiveIsNotClosedWhileTheOtherOriginMayHaveThreeKeepers(t *testing.T) {
@@ -142,4 +143,27 @@ func TestACopyOfTheSpoolDoesNotWaitWithWhatTheClosedArchiveHas(t *testing.T) {
 	s.origin.start()
 	s.await("the copy knows that it is closed", func() bool { return s.origin.origin.Status().Origin.Closed })
 	s.await("nothing waits", func() bool { return waiting() == 0 })
+}
+
+func TestAnOldCopyAmongNewKeepersArchivesNoShowAfterTheClosing(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	old := s.stopAndCopyOrigin()
+	s.origin.start()
+	s.vouch()
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+	for _, h := range append(s.keepers, s.origin) {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.addThreeKeepers()
+	item := s.show(1, noise(1000), nil)
+	var seen error
+	for giveUp := time.Now().Add(patience); seen == nil && time.Now().Before(giveUp); time.Sleep(tick) {
+		if _, archived := s.event(item); archived {
+			seen = fmt.Errorf("%s is archived", item)
+		}
+	}
+	knownbug.Open(t, "An old copy of a closed archive's origin still archives a show among only new keepers, and the closed list lacks that show.", seen)
 }

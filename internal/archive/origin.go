@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk/drive"
 	"umbra/internal/base/wait"
+	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 )
 
@@ -88,7 +89,7 @@ func NewOrigin(cfg Config) *Origin {
 	}
 	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
-	o.feed.BootNote = bootNoteOf(cfg)
+	o.feed.BootNote, o.feed.Broadcast = bootNoteOf(cfg), identity.KeyOf(cfg.Key)
 	o.feed.Folder, _ = filepath.Abs(cfg.Dir) // this fails only if the folder cannot be opened either
 	o.feed.NoteStations(folderIn(cfg.Dir))
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {

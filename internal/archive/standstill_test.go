@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
@@ -135,4 +137,34 @@ func TestAKeeperAtItsCapServesItsOwnerFromItsDisk(t *testing.T) {
 	if reply := s.request(h.peer.Handler(), "/archive/files/"+frame); reply.Code != http.StatusOK || !bytes.Equal(reply.Body.Bytes(), content) {
 		t.Errorf("its page answers %d: %.200s", reply.Code, reply.Body)
 	}
+}
+
+// unclaimed is an index that has yet to hear of any keeper's shelves.
+type unclaimed struct{ client.Index }
+
+func (x unclaimed) Locate(ctx context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+	present, _, err := x.Index.Locate(ctx, nil, sample)
+	return present, make([][]*placement.Keeper, len(ids)), err
+}
+
+func TestSuccessorsAreCountedBeforeTheyHaveClaimedTheirCopies(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	s.addThreeKeepers()
+	s.awaitKeepers(6)
+	for _, h := range s.keepers[:3] {
+		h.peer.Retire()
+	}
+	s.awaitRetired(s.keepers[:3]...)
+	caller, err := archive.Dial(t.Context(), s.linkVia(s.origin, s.keepers[3:]), nil, "")
+	must(t, err)
+	defer caller.Close()
+	items, err := client.List(t.Context(), caller, catalogue.Filter{})
+	must(t, err)
+	caller.Fetcher.Index = unclaimed{caller.Remote}
+	s.await("three copies are counted", func() bool {
+		census, _ := caller.Fetcher.Count(t.Context(), items, false)
+		hosts, _ := census.Copies(items[0])
+		return hosts == 3
+	})
 }

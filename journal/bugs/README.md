@@ -32,10 +32,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A crash after the end hid the video that had waited](crash-after-end-hides-lost-video.md)
 - [An edition took chunks from off air](edition-has-off-air-chunks.md)
 - [A backup that had missed a raise of the rate deleted the seconds over it](missed-raise-drops-the-show.md)
+- [Seconds that a backup had left on two keepers were never archived](sheltered-by-the-standby.md)
+- [A trial's video went into the real archive](spool-of-another-broadcast.md)
 - [Ctrl-C at a sender dropped the frames that SRT held](srt-ctrl-c-drops-frames.md)
 - [SRT's latency moved each end and reopening](srt-latency-publishes-off-air.md)
 - [A file with another second's bytes was archived as its own](stale-tape-file.md)
+- [`status` counted no copies just after the holders had retired](successors-not-counted.md)
 - [One unreadable note kept a sender from starting](unreadable-note-stops-sender.md)
+- [`verify` called a file unavailable from the other address family](verify-across-families.md)
 - [A drop lost frames of a camera with over 255 a second](very-fast-camera-loses-frames.md)
 - [VLC turned grey every few seconds on HLS](vlc-grey-on-hls.md)
 - [Chromium squeezed a picture whose pixels are not square](wide-pixels-squeezed.md)

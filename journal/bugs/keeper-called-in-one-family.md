@@ -29,4 +29,4 @@ A client whose first dial has had no answer for 0.5 s now dials the other addres
 
 **Tests.** TestAKeeperWithOnlyIPv6RetiresAmongKeepersWithBothFamilies, TestAStationWithOnlyIPv6AddsToKeepersWithBothFamilies and TestOneKeepersIPv6AddressLeadsToAllWithoutTheOrigin
 run real processes, and fail without the fix. TestTheOtherAddressIsDialledOnlyForWantOfARoute covers the limits.
-TestCopiesAreCountedFromAnotherAddressFamilyThanTheirHolders is expected to fail.
+TestAStationAddsToKeepersOfAnotherAddressFamily is expected to fail, and [`verify` has been mended since](verify-across-families.md).

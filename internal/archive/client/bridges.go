@@ -48,3 +48,21 @@ func (h *holder) askForPiece(ctx context.Context, e *rpc.Endpoint, ref rpc.Piece
 	}
 	return rpc.ForwardGet.Use(ctx, e, h.contact, rpc.Forwarded{To: h.behind, Piece: ref}, use)
 }
+
+// wayToHolder is how questions reach a holder: directly, or through the origin once that has worked.
+type wayToHolder struct{ holder, origin rpc.Contact }
+
+// askEitherWay is askHolder that turns to the origin if the holder is silent and of the other family.
+// These answers cannot be verified, so no other bridge will do.
+func askEitherWay[Request, Reply any](ctx context.Context, e *rpc.Endpoint, direct rpc.Method[Request, Reply], forwarded rpc.Method[rpc.Question[Request], Reply], way *wayToHolder, request Request) (Reply, error) {
+	if !way.origin.Addr.IsValid() {
+		reply, err := askHolder(ctx, e, direct, way.holder, request)
+		bridges := e.Bridges(way.holder)
+		i := slices.IndexFunc(bridges, func(c rpc.Contact) bool { return c.Key == e.Broadcast })
+		if i < 0 || !errors.Is(err, rpc.ErrUnreachable) {
+			return reply, err
+		}
+		way.origin = bridges[i]
+	}
+	return askHolder(ctx, e, forwarded, way.origin, rpc.Question[Request]{To: way.holder.Key, Request: request})
+}

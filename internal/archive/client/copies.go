@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -42,24 +43,52 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 			}
 		}
 	}
-	records := map[identity.Key]*placement.Keeper{}
-	for _, claimants := range locations {
-		for _, k := range claimants {
-			records[k.Key] = k
-		}
-	}
 	census := CopyCount{}
+	f.askAll(ctx, census, asks, slices.Concat(slices.Collect(maps.Values(locations))...), deep)
+	f.askUnclaimed(ctx, census, asks, listed, deep)
+	for _, keepers := range census {
+		slices.SortFunc(keepers, func(a, b *placement.Keeper) int { return a.Addr.Compare(b.Addr) })
+	}
+	return census, ctx.Err()
+}
+
+// askUnclaimed asks the other keepers about the shelves that seem to lack a quorum. A keeper with many shelves takes minutes to claim a new one.
+func (f *Fetcher) askUnclaimed(ctx context.Context, census CopyCount, asked map[rpc.Contact][]store.ID, shelves map[store.ID]bool, deep bool) {
+	maps.DeleteFunc(shelves, func(id store.ID, _ bool) bool { return len(placement.Distinct(census[id])) >= placement.Quorum })
+	if len(shelves) == 0 || f.Index == nil {
+		return
+	}
+	present, _, _ := f.Index.Locate(ctx, nil, maxCounting) // without them, the count stays as it is
+	asks := map[rpc.Contact][]store.ID{}
+	for _, k := range present {
+		unasked := maps.Clone(shelves)
+		for _, id := range asked[rpc.To(k)] {
+			delete(unasked, id)
+		}
+		asks[rpc.To(k)] = slices.Collect(maps.Keys(unasked))
+	}
+	f.askAll(ctx, census, asks, present, deep)
+}
+
+// askAll adds the keepers to the census that confirm the shelves which they are asked about. known has some of their records.
+func (f *Fetcher) askAll(ctx context.Context, census CopyCount, asks map[rpc.Contact][]store.ID, known []*placement.Keeper, deep bool) {
+	records := map[identity.Key]*placement.Keeper{}
+	for _, k := range known {
+		records[k.Key] = k
+	}
 	var mu sync.Mutex
 	group := task.NewGroup(ctx)
 	group.SetLimit(maxCounting)
-	for contact, ids := range asks {
+	for _, contact := range slices.SortedFunc(maps.Keys(asks), func(a, b rpc.Contact) int { return a.Addr.Compare(b.Addr) }) {
+		ids := asks[contact]
 		group.Try(func() error {
 			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
 			if known := records[contact.Key]; known != nil {
 				keeper.OtherAddr, keeper.Proven = known.InOtherFamily(contact.Addr.Addr()), known.Proven
 			}
+			way := wayToHolder{holder: contact}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
-				reply, err := askHolder(ctx, f.Endpoint, rpc.Held, contact, batch)
+				reply, err := askEitherWay(ctx, f.Endpoint, rpc.Held, rpc.ForwardHeld, &way, batch)
 				if err != nil || len(reply.Shelves) != len(batch) {
 					break
 				}
@@ -69,7 +98,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 						continue
 					}
 					if deep {
-						if _, err := askHolder(ctx, f.Endpoint, rpc.Scrub, contact, id); isVerdict(err) {
+						if _, err := askEitherWay(ctx, f.Endpoint, rpc.Scrub, rpc.ForwardScrub, &way, id); isVerdict(err) {
 							continue
 						} else if err != nil {
 							return nil // it has gone, and would be waited for anew with each shelf
@@ -86,10 +115,6 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		})
 	}
 	group.Wait()
-	for _, keepers := range census {
-		slices.SortFunc(keepers, func(a, b *placement.Keeper) int { return a.Addr.Compare(b.Addr) })
-	}
-	return census, ctx.Err()
 }
 
 // askHolder makes a call, and makes it once more if it broke off, since one lost connection does not show that a holder has gone.

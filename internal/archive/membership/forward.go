@@ -9,6 +9,7 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 )
 
 // originForwardedPerSec bounds the bytes that the origin passes on, for all callers together: half of what one viewer takes.
@@ -31,6 +32,10 @@ func (n *server) serveForwarding() {
 		}
 		return err
 	}
+	passOn(n, rpc.ForwardHeld, rpc.Held, func(ctx context.Context, ids []store.ID) error {
+		return task.Pace(ctx, limit, questionBytes+len(ids)*len(store.ID{}))
+	})
+	passOn(n, rpc.ForwardScrub, rpc.Scrub, func(ctx context.Context, _ store.ID) error { return task.Pace(ctx, limit, questionBytes) })
 	rpc.ForwardManifest.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, request rpc.Forwarded) (manifest []byte, err error) {
 		err = n.forward(ctx, from, request, func(keeper rpc.Contact) error {
 			return paid(ctx, store.MaxManifestBytes, func() (_ int, err error) {
@@ -82,4 +87,20 @@ func (n *server) forward(ctx context.Context, from rpc.Contact, request rpc.Forw
 		}
 	}
 	return failure
+}
+
+// questionBytes is about what a question costs to pass on, if it needs a new connection.
+const questionBytes = 4 << 10
+
+// passOn answers a question by putting it to the keeper that it names, once pay has let it.
+func passOn[Request, Reply any](n *server, question rpc.Method[rpc.Question[Request], Reply], direct rpc.Method[Request, Reply], pay func(context.Context, Request) error) {
+	question.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, q rpc.Question[Request]) (reply Reply, err error) {
+		err = n.forward(ctx, from, rpc.Forwarded{To: []identity.Key{q.To}}, func(keeper rpc.Contact) (err error) {
+			if err = pay(ctx, q.Request); err == nil {
+				reply, err = direct.Call(ctx, n.Endpoint, keeper, q.Request)
+			}
+			return err
+		})
+		return reply, err
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
@@ -29,6 +30,8 @@ type Feed struct {
 
 	// BootNote must be set before Open.
 	BootNote BootNote
+	// Broadcast, set before Open, tells this broadcast's waiting chunks from those of another.
+	Broadcast identity.Key
 	// Folder tells the data folder from its copies on the same computer.
 	Folder string
 	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
@@ -73,7 +76,7 @@ func (f *Feed) open(ctx context.Context, base disk.FS) (disk.FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.env = task.Of(ctx)
+	f.env, s.broadcast = task.Of(ctx), f.Broadcast
 	f.spool.Store(s)
 	return s.fs, nil
 }

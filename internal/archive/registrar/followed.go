@@ -10,7 +10,6 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/bounded"
-	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/stream/chunk"
 )
@@ -44,7 +43,7 @@ func (s *stream) keepFollowed() {
 	for _, c := range f.older {
 		name, shelf := catalogue.ChunkName(c.Run, c.Seq), store.Describe(c.Bytes()).ID()
 		if !s.Catalogue.ListsChunk(shelf, name) && len(f.stored) < maxSpooled && s.spool.fs.Trouble() == nil {
-			s.spool.fs.PutWithFolder(followedDir+"/"+name, codec.EncodeFile(spoolMagic, spooledOf(c)))
+			s.spool.fs.PutWithFolder(followedDir+"/"+name, s.spool.encode(spooledOf(c)))
 			f.stored[name] = shelf
 		}
 	}
@@ -78,7 +77,7 @@ func (s *stream) readFollowed(file string) (spooled, error) {
 	if err != nil {
 		return spooled{}, err
 	}
-	return parseSpooled(chunkName(file), raw)
+	return s.spool.parse(chunkName(file), raw)
 }
 
 // adopt has such a chunk deposited. It reports whether its file is no longer needed.

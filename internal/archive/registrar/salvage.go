@@ -30,16 +30,22 @@ const (
 // salvage archives the chunks of an earlier run that its spool did not get, because the disk was full, slow
 // or lost, or was the other origin's. Keepers have those that they stored, and the last few that they watched.
 func (s *stream) salvage(ctx context.Context) {
-	answered, term := map[identity.Key]bool{}, int64(0)
+	answered, term, wanted := map[identity.Key]bool{}, int64(0), false
 	var looked, searched catalogue.Heads
+	var other othersChunks
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		s.keepFollowed()
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
-		if now := s.duty.term.Load(); now != term {
-			term = now
+		before := other
+		other = s.othersChunks()
+		if now := s.duty.term.Load(); now != term || other.mayBeOnKeepers(before) {
+			term, wanted = now, true
 			clear(answered)
 		}
-		if term == 0 || s.Mux.Standby.Load() {
+		if s.Mux.Standby.Load() && tick%lookupTicks == 1 {
+			s.forgetArchived()
+		}
+		if !wanted || s.Mux.Standby.Load() {
 			continue // no run came before, or the origin that acts archives its chunks
 		}
 		present, _ := s.View(nil)
@@ -67,6 +73,25 @@ func (s *stream) salvage(ctx context.Context) {
 		s.countPlayed(tick)
 		searched = s.findEarlierRuns(searched)
 	}
+}
+
+// othersChunks is what the other origin has not archived, at one moment.
+type othersChunks struct {
+	run           catalogue.RunID
+	inTouch       bool
+	waiting, lost int64
+}
+
+func (s *stream) othersChunks() othersChunks {
+	_, report, inTouch := s.other()
+	waiting, last, gone := s.backlog.counts()
+	return othersChunks{report.Run, inTouch, waiting, last.Lost + gone.Lost}
+}
+
+// mayBeOnKeepers reports whether that origin has since stopped, or come back, with chunks that it may have had only in memory and on keepers.
+func (now othersChunks) mayBeOnKeepers(before othersChunks) bool {
+	restarted, fellSilent := now.run != before.run, before.inTouch && !now.inTouch
+	return (restarted || fellSilent) && before.waiting > 0 || now.lost > before.lost
 }
 
 // listUnarchived returns the chunks that a keeper has and has no entry for.

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -18,12 +19,13 @@ import (
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
+	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
 
 // The spool holds each chunk from its signing until it is archived, one file a
-// chunk: spoolMagic, then a spooled in CBOR. A file that still has its temporary
+// chunk: spoolMagic, then a spoolFile in CBOR. A file that still has its temporary
 // name counts too, if its hash is right.
 const (
 	spoolDir   = "spool"
@@ -61,8 +63,36 @@ func spooledOf(c *chunk.Chunk) *spooled {
 	return s
 }
 
+// spoolFile names the chunk's broadcast, since a data folder may have been copied over another. Earlier releases wrote only the spooled.
+type spoolFile struct {
+	_         struct{} `cbor:",toarray"`
+	Broadcast identity.Key
+	Chunk     spooled
+}
+
+var errOtherBroadcast = errors.New("it is a chunk of another broadcast")
+
+func (s *spool) encode(item *spooled) []byte {
+	return codec.EncodeFile(spoolMagic, spoolFile{Broadcast: s.broadcast, Chunk: *item})
+}
+
+// parse is parseSpooled for a chunk that must be of this broadcast.
+func (s *spool) parse(name string, raw []byte) (spooled, error) {
+	var file spoolFile
+	named := codec.DecodeFile(raw, spoolMagic, &file) == nil
+	// Two keys differ in both halves, while damage to one byte must not cost the chunk.
+	if named && !bytes.Equal(file.Broadcast[:16], s.broadcast[:16]) && !bytes.Equal(file.Broadcast[16:], s.broadcast[16:]) {
+		return spooled{}, errOtherBroadcast
+	}
+	return parseSpooled(name, raw)
+}
+
 func parseSpooled(name string, raw []byte) (s spooled, err error) {
-	err = codec.DecodeFile(raw, spoolMagic, &s)
+	var file spoolFile
+	err = codec.DecodeFile(raw, spoolMagic, &file)
+	if s = file.Chunk; err != nil {
+		err = codec.DecodeFile(raw, spoolMagic, &s)
+	}
 	if errors.Is(err, disk.ErrVersion) {
 		return s, err
 	}
@@ -74,7 +104,8 @@ func parseSpooled(name string, raw []byte) (s spooled, err error) {
 
 // spool is safe for concurrent use.
 type spool struct {
-	fs *writeback.FS
+	fs        *writeback.FS
+	broadcast identity.Key
 	// inherited are the chunks that earlier runs left. It never changes.
 	inherited []rpc.ChunkRange
 
@@ -117,7 +148,7 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 	if waiting, _ := s.count(); waiting >= maxSpooled {
 		return store.ErrFull
 	}
-	return s.fs.Put(spoolPath(item.File.Name), codec.EncodeFile(spoolMagic, item), wait)
+	return s.fs.Put(spoolPath(item.File.Name), s.encode(item), wait)
 }
 
 // markIfUnsaved leaves a mark for a chunk that is not archived, unless the disk has its bytes.
@@ -157,7 +188,7 @@ func (s *spool) onlyInMemory(name string) bool {
 func (s *spool) read(file string) (item spooled, err error) {
 	raw, err := disk.ReadFile(s.fs, spoolPath(file), chunk.MaxSize+1<<10)
 	if err == nil {
-		item, err = parseSpooled(chunkName(file), raw)
+		item, err = s.parse(chunkName(file), raw)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -244,6 +275,14 @@ func (s *spool) remove(file string) {
 	defer s.mu.Unlock()
 	delete(s.waiting, file)
 	delete(s.damaged, name)
+}
+
+// disown stops waiting with a file of another broadcast, and leaves it where it is.
+func (s *spool) disown(file string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.waiting, file)
+	delete(s.unread, file)
 }
 
 // lose gives up on a damaged file, which stays for a person to look into. An

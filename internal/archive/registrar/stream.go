@@ -222,6 +222,9 @@ func (s *stream) retry(ctx context.Context) {
 				switch err := s.deposit(ctx, depositor, file); {
 				case err == nil:
 					s.spool.remove(file)
+				case errors.Is(err, errOtherBroadcast):
+					s.Log.Warn("a waiting chunk is of another broadcast, so it is left alone", "file", spoolPath(file))
+					s.spool.disown(file)
 				case gone(err):
 					if s.spool.lose(file) {
 						s.Log.Error("a chunk that waited for keepers is lost, unless a keeper still has it", "chunk", file, "err", err)

@@ -13,7 +13,16 @@ import (
 var (
 	ForwardManifest = Method[Forwarded, []byte]{92, smallMessage, store.MaxManifestBytes + smallMessage, 4, longTimeout, 0}
 	ForwardGet      = Method[Forwarded, PieceStream]{93, smallMessage, pieceFrameBytes, 4, 2 * longTimeout, 1}
+	ForwardHeld     = Method[Question[[]store.ID], HeldReply]{103, MaxShelves*34 + 2*smallMessage, MaxShelves + smallMessage, 4, 2 * shortTimeout, 0}
+	ForwardScrub    = Method[Question[store.ID], None]{104, smallMessage, smallMessage, 4, 4 * longTimeout, 0}
 )
+
+// Question is a request for one keeper.
+type Question[Request any] struct {
+	_       struct{} `cbor:",toarray"`
+	To      identity.Key
+	Request Request
+}
 
 // MaxForwardedTo is the most keepers that one request names.
 const MaxForwardedTo = 16

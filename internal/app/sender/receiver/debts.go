@@ -37,7 +37,7 @@ func (a *account) noteAsked(seconds []sent.Second) {
 	defer a.mu.Unlock()
 	a.offAir = !a.endedAt.IsZero()
 	for _, s := range seconds {
-		a.offAir = a.offAir && s.Made.Add(-s.Lead.Abs()).After(a.endedAt)
+		a.offAir = a.offAir && !s.Undated && s.Made.Add(-s.Lead.Abs()).After(a.endedAt)
 		if !slices.Contains(a.takenUp, s.Tape) && len(a.takenUp) < uplink.MaxAsked {
 			a.takenUp = append(a.takenUp, s.Tape)
 		}
