@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"umbra/internal/archive"
 )
 
 func TestTheOperatorVouchesForAMovedOriginOnTheConsole(t *testing.T) {
@@ -28,6 +30,10 @@ func TestTheOperatorVouchesForAMovedOriginOnTheConsole(t *testing.T) {
 	}
 
 	console := openConsole(origin)
+	var status struct{ Archive archive.Status }
+	if origin.getJSON("/status", &status); status.Archive.Origin.LossesUnknown != 1 {
+		t.Errorf("a copy cannot know what was lost after it was made, and says %+v", status.Archive.Origin)
+	}
 	eventually(t, "the console to ask", func() bool { return console.seen("vouch") })
 	eval[bool](console, `document.querySelector("#vouch button").click() ?? true`)
 	eventually(t, "the dialog", func() bool { return console.seen("vouch-dialog") })

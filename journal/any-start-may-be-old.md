@@ -9,13 +9,16 @@ The show, its archiving, and stations whose keepers have answered do not wait fo
 | Start | Before | Now |
 | --- | --- | --- |
 | The origin restarts, or is restored on the same computer, and a keeper stays on | Goes on | Goes on |
-| All programs restart together | Went on | Lists wait for `vouch` |
+| All programs are off together for over 30 s | Went on | Lists wait for `vouch` |
 | The origin's computer restarts, or the origin moves, with no backup running | Went on if a keeper stayed on | Lists wait for `vouch` |
 | An upgrade from a release without the note, after over a day | Went on | Lists wait for `vouch` |
 | The clock is behind the last checkpoint | Any keeper counted as having stayed on | Lists wait for `vouch` |
 | A disk that may be old, among only new keepers | New station files worked | No file is taken without `vouch --not-closed` |
 
 On Windows there is no note, so there every start of a single origin is the third row.
+
+**Why 30 s.** At first every restart of all programs needed `vouch`, which held up a plain upgrade. A short gap had been rejected as evidence, since seconds are enough to archive a file.
+They no longer are: a run on another computer that goes on the operator's word takes no file in its first 30 s. One that has heard the earlier keepers has left its checkpoint with them.
 
 **Why `--not-closed`.** At first the only way out of the last row was `vouch`. That also lets revoked stations back in and calls a short list current, so it forced a false statement on an operator who only wanted new frames archived.
 

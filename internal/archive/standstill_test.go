@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"umbra/internal/archive"
@@ -167,4 +169,33 @@ func TestSuccessorsAreCountedBeforeTheyHaveClaimedTheirCopies(t *testing.T) {
 		hosts, _ := census.Copies(items[0])
 		return hosts == 3
 	})
+}
+
+// syncFailsOnce is a disk on which the next sync of the keeper's marks fails, once it is armed.
+type syncFailsOnce struct {
+	disk.FS
+	armed *atomic.Bool
+}
+
+func (d syncFailsOnce) SyncDir(name string) error {
+	if name == "unacknowledged" && d.armed.Swap(false) {
+		return syscall.EIO
+	}
+	return d.FS.SyncDir(name)
+}
+
+func TestOneFailedSyncHoldsUpNoItemForGood(t *testing.T) {
+	s := newSwarm(t, 2)
+	var armed atomic.Bool
+	s.addKeeper(func(h *host) {
+		folder, err := disk.Make(filepath.Join(h.cfg.Dir, archive.Folder))
+		must(t, err)
+		h.cfg.Disk = syncFailsOnce{folder, &armed}
+	})
+	s.awaitKeepers(3)
+	armed.Store(true)
+	s.archived(s.show(1, noise(1000), nil))
+	if armed.Load() {
+		t.Error("no sync has failed")
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/edition"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/station"
 	"umbra/lab/knownbug"
 )
@@ -456,5 +457,14 @@ func TestAnOriginWhoseFirstStartFailedNeedsNoVouching(t *testing.T) {
 	s.origin.start()
 	s.addThreeKeepers()
 	s.addFrame(1000)
+	s.awaitSync()
+}
+
+func TestAQuickRestartOfEverythingNeedsNoVouching(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	s.origin.cfg.Tick = membership.DefaultTick // so that the break is brief on a busy computer too
+	restartAll(append(s.keepers, s.origin)...)
 	s.awaitSync()
 }

@@ -25,6 +25,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [A note to turn the picture squeezed the small one](small-picture-turned.md)
+- [A restored copy said that nothing was lost](copy-says-nothing-was-lost.md)
+- [One failed sync kept a keeper from acknowledging an item for good](one-failed-sync.md)
 - [Channels of opposite signs silenced the small picture](small-sound-cancels.md)
 - [New headers at each keyframe chopped the small picture's sound](small-sound-chopped.md)
 - [Played seconds died with the first origin's disk, though the backup had had them](backup-keeps-no-played-seconds.md)

@@ -98,9 +98,12 @@ func (r *Registrar) mayLackClosing() bool {
 // VouchNotClosed takes the operator's word that the archive has not been closed. Every other doubt stays.
 func (r *Registrar) VouchNotClosed() { r.notClosed.Store(true) }
 
-// awaitOpen returns once the origin would know if the archive had been closed.
+// awaitOpen returns once the origin would know if the archive had been closed, and no earlier folder would take this run for a brief break.
 func (r *Registrar) awaitOpen(ctx context.Context) error {
-	return r.awaitKeepers(ctx, errClosingUnknown, func() (bool, error) { return !r.mayLackClosing(), nil })
+	return r.awaitKeepers(ctx, errClosingUnknown, func() (bool, error) {
+		tooSoon := !r.stayedOn && (r.takenAsWhole.Load() || r.notClosed.Load()) && r.Now() < briefBreakTicks*r.Tick
+		return !r.mayLackClosing() && !tooSoon, nil
+	})
 }
 
 // awaitKeepers gives the keepers recoveryTicks to make known true, and then fails with late.

@@ -63,6 +63,7 @@ type Registrar struct {
 
 	checkpointer *checkpointer
 	lostDisk     bool        // at the start
+	stayedOn     bool        // its BootNote was whole at the start
 	recovering   atomic.Bool // from that
 	diskCheck    diskCheck
 	grantsHeld   atomic.Bool // see grantsHeldFile
@@ -127,6 +128,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.recall(feed.BootNote, feed.Folder)
+	r.stayedOn = r.hasOwnHistory()
 	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)

@@ -20,6 +20,9 @@ import (
 //
 // It archives and serves meanwhile.
 
+// A run that goes on the operator's word alone takes no file in its first briefBreakTicks. So no such file fits into a shorter break.
+const briefBreakTicks = 10
+
 // Unwatched reports whether the origin has heard its earlier keepers, and nothing answers for the time before its start.
 func (r *Registrar) Unwatched() bool {
 	return r.unwatched.Load() && !r.mayHaveOldDisk() && !r.Freshness.Closed()
@@ -31,9 +34,12 @@ func (r *Registrar) mayLackRevocation() bool {
 	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak() && !r.upgraded.Load()
 }
 
-// beginsUnwatched is false if the BootNote is whole, and no keeper can have stayed on: there were too few, or all programs restart for an upgrade.
+// beginsUnwatched is false if the BootNote is whole, and either the break was brief, or no keeper can have stayed on:
+// there were too few, or all programs restart for an upgrade.
 func (r *Registrar) beginsUnwatched() bool {
-	needsNoPeer := r.missedNothing() && (r.upgraded.Load() || !areQuorum(r.lastHeard()))
+	last, dated := r.lastWatched()
+	brief := dated && r.Now()-last < briefBreakTicks*r.Tick
+	needsNoPeer := r.missedNothing() && (brief || r.upgraded.Load() || !areQuorum(r.lastHeard()))
 	neverRan := r.missedNothing() && len(r.Checkpoints.All()) == 0 && len(r.Catalogue.Heads()) == 0 // the first start failed
 	return !r.Fresh && !neverRan && (!needsNoPeer || r.hadLongBreak())
 }

@@ -99,7 +99,7 @@ function sayCoverage(list) {
 async function askForShow() {
   let found = null;
   try {
-    found = await request("/archive/show", FOR_THE_LIST);
+    found = await requestShow();
     return found;
   } finally {
     sayCoverage(found);
@@ -120,6 +120,12 @@ export function followStanding(files) {
   if (showStanding !== standing && rechecks-- > 0) askForShow().catch(() => null);
 }
 
+/** @type {ReturnType<typeof request> | null} */
+let showRequest = null;
+
+/** Shares a request that is under way, since a browser would send a second one only after it. */
+const requestShow = () => showRequest ??= request("/archive/show", FOR_THE_LIST).finally(() => { showRequest = null; });
+
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
 async function findShow() {
@@ -134,7 +140,7 @@ async function findShow() {
       describe(total);
       // The list has a second twice if two origins or telescopes brought it. The replay's own count takes longer to get.
       const offered = find("show-detail", HTMLElement).textContent;
-      request("/archive/show", FOR_THE_LIST).then(({ chunks }) => {
+      requestShow().then(({ chunks }) => {
         if (chunks && find("show-detail", HTMLElement).textContent === offered) describe(chunks);
       }, () => null);
       sayCoverage(listing);

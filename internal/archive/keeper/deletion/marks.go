@@ -46,9 +46,15 @@ func (m *marks) add(id store.ID) {
 		return
 	}
 	m.marked[id] = nil
-	if f, err := m.fs.OpenFile(markName(id), os.O_WRONLY|os.O_CREATE); err == nil {
-		f.Close()
+	m.create(id) // without the file, the shelf is only kept for longer after a restart
+}
+
+func (m *marks) create(id store.ID) error {
+	f, err := m.fs.OpenFile(markName(id), os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
 	}
+	return f.Close()
 }
 
 func (m *marks) has(id store.ID) bool {
@@ -66,13 +72,19 @@ func (m *marks) remove(id store.ID) error {
 }
 
 func (m *marks) removeLocked(id store.ID) error {
-	if failed, marked := m.marked[id]; !marked || failed != nil {
-		return failed
+	failed, marked := m.marked[id]
+	if !marked {
+		return nil
+	}
+	// A second sync after a failed one would prove nothing, so the mark is made and removed anew.
+	if failed != nil {
+		if err := m.create(id); err != nil {
+			return store.WriteError(err)
+		}
 	}
 	if err := m.fs.Remove(markName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return store.WriteError(err)
 	}
-	// A second sync after a failed one would prove nothing, so the failure is kept.
 	if err := m.fs.SyncDir(marksDir); disk.Exhausted(err) {
 		return store.WriteError(err) // the folder could not be opened, so no sync was tried
 	} else if err != nil {
