@@ -193,3 +193,17 @@ func TestARestoredOriginsUsualReopenFlagWaitsForKeepersThatAreOff(t *testing.T) 
 	}
 	origin.waitState("ended")
 }
+
+func TestACopyWithoutItsArchiveBringsBackNoPrintedToken(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	folder := folderWithKeyOf(t, first)
+	first.stop()
+	restored := startOrigin(t, "--data", folder)
+	restored.stop()
+	must(t, os.RemoveAll(filepath.Join(folder, "archive")))
+	again := startOrigin(t, "--data", folder, "--http", ":0")
+	if takesToken(t, fromAfar(t, again.HTTP), restored.Token) {
+		t.Error("a token of the copy's works")
+	}
+}

@@ -166,3 +166,4 @@ An origin cannot tell a partner that is switched off from one that is cut off. T
 | Stop the show while the partner is silent, in case it was ended there | Every takeover would stop the show. |
 | Tell viewers "unsure" in place of "ended" while the partner is silent | The backup is switched off after every show, so "ended" would never last. Viewers would also need a new state. |
 | Answer an error to an end that the partner has not confirmed | The end is in effect, and a script at the surviving origin must be able to make it. `/status` and the console say that it is unconfirmed instead. |
+| Let a logged reopening outrank viewers who show a later "ended" (schedule 70197) | An origin with no disk sees the same if the show was ended again and no keeper was told. It would then broadcast from off air. |

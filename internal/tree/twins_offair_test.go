@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/decision"
 	"umbra/lab/knownbug"
 )
 
@@ -172,4 +173,26 @@ func TestAReopeningOutlastsAnOriginThatCouldTellNobody(t *testing.T) {
 		seen = fmt.Errorf("the backup has %v", w.backup.decisions.All())
 	}
 	knownbug.Open(t, "An end or a reopening is lost if its origin fails for good before it has reached the other origin, a keeper or a viewer.", seen)
+}
+
+func TestAReopeningOutlastsViewersOfAnOriginThatMissedItAndLostItsDisk(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(3)
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.isolate(w.backup.machine)
+	w.backup.node.SetEnded(w.now, false)
+	w.backup.Node = nil
+	w.run(3 * time.Second)
+	w.first.decisions, w.first.reserved = decision.Set{}, 0
+	w.start(w.first)
+	w.run(5 * time.Second)
+	w.first.node.Learn(w.now, w.backup.decisions.All()...) // from the keepers
+	w.run(5 * time.Second)
+	var seen error
+	if ended, _ := w.first.decisions.Ended(); ended {
+		seen = fmt.Errorf("the origin has %v", w.first.decisions.All())
+	}
+	knownbug.Open(t, "If an origin misses a reopening and then loses its disk, while the other is gone, its viewers make it end the show again.", seen)
 }

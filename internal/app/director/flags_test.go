@@ -63,3 +63,20 @@ func TestTheConsoleOverrulesAFlagThatWasDatedByAClockWhichIsAhead(t *testing.T) 
 		t.Errorf("the flag decides %v", undone)
 	}
 }
+
+func TestTheUsualFlagsOnAnOldDiskRenumberNoTelescope(t *testing.T) {
+	flags := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	copied := stored{Flags: flags, Decisions: started(t, stored{}, flags, someTime, true).All()}
+	last := copied
+	for i, names := range [][]string{{"west"}, {"east", "west"}} {
+		flags.Telescopes = names
+		running := draft{now: someTime + unit.Instant(100+i)}
+		running.Set = started(t, last, flags, running.now, false)
+		running.keepNumbers()
+		last = stored{Flags: flags, Decisions: running.All()}
+	}
+	met := started(t, copied, flags, someTime+300, false).Merge(last.Decisions...)
+	if got := fmt.Sprint(telescopesOf(met)); got != "[{west 1} {east 2}]" {
+		t.Errorf("the telescopes are %s", got)
+	}
+}

@@ -65,11 +65,12 @@ func find(all []telescope, name string) telescope {
 	return telescope{}
 }
 
-// keepNumbers decides on the numbers that telescopes have only by being left over, so that no change can shift them. It returns the telescopes.
+// keepNumbers decides on the numbers that telescopes have only by being left over or assumed, so that no change can shift them. It returns the telescopes.
 func (d *draft) keepNumbers() []telescope {
 	all := telescopesOf(d.Set)
 	for _, t := range all {
-		if number := strconv.Itoa(t.number); t.number <= ingest.MaxTelescopes && d.Get(numberKey(t.name)).Value != number {
+		number, stands := strconv.Itoa(t.number), d.Get(numberKey(t.name))
+		if t.number <= ingest.MaxTelescopes && (stands.Value != number || stands.Basis < d.Get(telescopeKey(t.name)).Basis) {
 			d.put(numberKey(t.name), number)
 		}
 	}

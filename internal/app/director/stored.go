@@ -116,8 +116,14 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 		return d.Merge(recordFlags(known, nil, given, now)...), nil
 	case !first:
 		for i, made := range d.made {
-			// Of two telescopes with one number, the later gives way. And no rate that the upload has outgrown may come back.
-			if made.Key.Kind() != numberKind && made.Key != rateFlagKey && (made.Key != decision.Rate || !outgrown || s.isCopy) {
+			switch isNumber := made.Key.Kind() == numberKind; {
+			case isNumber && known.Get(made.Key).Basis != decision.Decided:
+				d.made[i].Basis = decision.Assumed // until the origin has heard whether the telescope has one
+			case isNumber:
+				d.made[i] = known.Next(0, made.Key, "") // the one that it had before its removal may be another's now
+			case made.Key == rateFlagKey:
+			case made.Key == decision.Rate && outgrown && !s.isCopy: // no rate that the upload has outgrown may come back
+			default:
 				d.made[i] = known.Next(0, made.Key, made.Value)
 			}
 		}

@@ -58,7 +58,7 @@ func (o *origin) holdOldSecrets() {
 	o.hold.on.Store(held)
 	o.Health.RaiseIf(held, secretsHeld)
 	// A token of the copy's may have leaked like its other secrets.
-	if archive.Restored(o.Dir.Path) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
+	if archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
 		o.forgetOwnTokens()
 	}
 	if held {
@@ -168,7 +168,7 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 	token := httpapi.TokenOf(r)
 	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
 	barred := !local && (isShared() || o.isOwnToken(token) && token != o.hold.printed) && o.hold.barsRemote()
-	if isShared() && !barred || o.isOwnToken(token) {
+	if !barred && (isShared() || o.isOwnToken(token)) {
 		return nil
 	}
 	return httpapi.NoToken
