@@ -526,3 +526,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rehearsal's viewers were counted in the show](rehearsals-viewers-counted.md)
 - [A restored origin took a leaked stream key through a tunnel](tunnel-lets-old-secrets-in.md)
 - [A restored origin's usual `--reopen` undid the end if its keepers were off](usual-reopen-flag-outlasts-its-minute.md)
+- [The console's queue was far too short when the link's servers failed](queue-lacked-last-seconds-of-each-wait.md)

@@ -67,5 +67,7 @@ func TestNoViewerInACrowdLosesToAJoiner(t *testing.T) {
 
 func TestTheQueueIsCountedWhenTheLinksServersFail(t *testing.T) {
 	seen := firstShowingAtSize(t, load(t, "link-servers-lost"), wrongCountOfPeople)
-	knownbug.Open(t, "When the servers in the link fail under a crowd of thousands, the console can show far too short a queue for some seconds.", seen)
+	if seen != nil {
+		t.Error(seen)
+	}
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/small"
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -64,7 +66,13 @@ func TestThePlanGivesACrowdOfPhonesItsRange(t *testing.T) {
 		t.Parallel()
 		s, ends := trickle(t, 600)
 		s.Faults = []scenario.Fault{{At: scenario.Fixed(225), Do: scenario.Quit, Who: "crowd:first", Share: 1}}
-		compareWithPlan(t, ends.Worst, ends.Best, playedCounts(t, s, crowd.Viewers))
+		played := playedCounts(t, s, crowd.Viewers)
+		compareWithPlan(t, ends.Worst, ends.Best, played)
+		var seen error
+		if played[2] > 1.1*float64(ends.Best.NoPicture) {
+			seen = fmt.Errorf("the best case has %d with no picture, and %.0f had none", ends.Best.NoPicture, played[2])
+		}
+		knownbug.Open(t, "For a crowd of phones that is short of room, the plan gives a wide range, whose better end is not reached.", seen)
 	})
 }
 

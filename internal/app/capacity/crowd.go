@@ -93,7 +93,7 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 	ends := Range{Worst: c.counts(stream, inATrickle), Best: c.counts(stream, afterTurnover)}
 	if float64(ends.Worst.NoPicture-ends.Best.NoPicture) > leastRange*float64(c.Viewers) {
 		p.Range = &ends
-		p.Text += fmt.Sprintf(" Those who come first keep the full picture, so up to %s have none while they stay. As they leave, that can fall to %s.",
+		p.Text += fmt.Sprintf(" Those who come first keep the full picture, so up to %s have none while they stay. As they leave, that falls, but not below %s.",
 			Digits(ends.Worst.NoPicture), Digits(ends.Best.NoPicture))
 	}
 	return p, nil

@@ -37,3 +37,14 @@ func TestPeopleWhoChangePictureAreCountedUnderTheRightOne(t *testing.T) {
 	}
 	knownbug.Open(t, "While many viewers change picture at once, or just after a reopening, the console can count a few of them under the wrong heading.", seen)
 }
+
+func TestOnePeerCannotMakeUpAnAudience(t *testing.T) {
+	const claimed = 1_000_000
+	total := new(Total)
+	total.Receive(start, new(Link), &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start), People: wire.People{Watching: claimed}}}})
+	var seen error
+	if shown := Read(start.Add(time.Second), total, nil); shown.Watching == claimed {
+		seen = fmt.Errorf("on the word of one child, the origin shows %d watching", shown.Watching)
+	}
+	knownbug.Open(t, "One changed program can skew the console's audience and the event's report.", seen)
+}

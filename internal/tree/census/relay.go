@@ -51,6 +51,14 @@ func (r *Relay) CountPlaying(origin unit.Instant, self wire.People, picture wire
 	r.held.add(own)
 }
 
+// CountWait adds the viewer to the queue of each second that began after from, and no later than to. Both are on the origin's clock.
+// The batches have the ID that it had as a waiter, so the receiver skips the seconds in which it has counted that already.
+func (r *Relay) CountWait(id uint32, from, to unit.Instant) {
+	for second := secondOf(max(from, to.Add(-tuning.CountLife))) + 1; second <= secondOf(to); second++ {
+		r.batches = bounded.Push(r.batches, wire.Batch{ID: id, Tally: wire.Tally{Second: second, People: wire.People{Queued: 1}}}, wire.MaxTallies)
+	}
+}
+
 // CountStuck adds why the viewer is queued to the second in which it has counted itself.
 func (r *Relay) CountStuck(why wire.Stuck) { r.held.add(wire.Tally{Second: r.second, Stuck: why}) }
 

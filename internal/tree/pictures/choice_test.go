@@ -39,8 +39,11 @@ type home struct {
 	cutsFull  bool // the full picture's datagrams are lost
 	cutsSmall bool
 
-	originCfg    failover.BroadcasterConfig
-	notes        string
+	originCfg failover.BroadcasterConfig
+	notes     string
+	// questionsCarryNoWait treats the viewer's questions like those to a server, which do not tell of its wait.
+	questionsCarryNoWait bool
+
 	makesNoSmall bool
 	sourceSilent bool
 	excess       int // the bytes that the source adds to each frame, beyond the stream's rate
@@ -113,6 +116,11 @@ func (h *home) run(seconds float64) {
 		}
 		h.above.deliverEach(h.now, h.viewer)
 		h.viewer.Advance(h.now)
+		for _, p := range h.below.sent {
+			if m, ok := p.Msg.(*wire.Ask); ok && h.questionsCarryNoWait && m.Purpose != wire.ToBeCounted {
+				m.Waiter = nil
+			}
+		}
 		h.below.deliverEach(h.now, h.origin)
 		if !h.viewer.Parent().IsZero() {
 			h.fullSlot += step

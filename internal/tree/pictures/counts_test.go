@@ -97,3 +97,20 @@ func TestAJoinerIsCountedInEachSecondWhileItsSmallNodeIsNew(t *testing.T) {
 		}
 	}
 }
+
+// A joiner that does not know the time tells of its wait only every 2 s, and a server may tell it the time between two such messages.
+func TestAWaitersLastSecondsAreCounted(t *testing.T) {
+	for _, wait := range []float64{5.25, 5.75, 6.25, 6.75, 7.25, 8.25} {
+		t.Run(fmt.Sprint(wait, " s"), func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.cutsFull, h.questionsCarryNoWait = true, true
+			h.run(wait)
+			h.cutsFull = false
+			h.run(30.5 - wait)
+			// It is queued from second 3 on, and the totals cover second 25.
+			if got := h.counted(); got.Owed != 23 {
+				t.Errorf("the origin counted %+v", got)
+			}
+		})
+	}
+}

@@ -151,10 +151,22 @@ func (c *counter) count(now unit.Instant) {
 	}
 	switch {
 	case origin != 0 || !speaks:
+		if origin != 0 && c.waitingSince != 0 {
+			c.countRestOfWait(now, origin, takes)
+		}
 		c.waitingSince = 0
 	case c.waitingSince == 0 && c.hasWaited(now) && c.self(now).Queued > 0:
 		c.waiterID, c.waitingSince = c.u.node.Rand.Uint32(), now
 	}
+}
+
+// countRestOfWait has a waiter that has just learnt the time tell of its wait once more, since its last message lacks the newest seconds.
+func (c *counter) countRestOfWait(now, origin unit.Instant, countedNow bool) {
+	from := origin.Add(-now.Sub(c.waitingSince))
+	if countedNow {
+		origin = origin.Add(-time.Second)
+	}
+	c.relay.CountWait(c.waiterID, from, origin)
 }
 
 // advance needs no deadline of its own, because a node is called many times a second.
