@@ -44,14 +44,14 @@ type status struct {
 
 // umbra prepares a command with a home folder of its own.
 func umbra(t *testing.T, args ...string) *exec.Cmd {
-	return launch.Host{Program: umbraPath, Home: t.TempDir()}.Command(context.Background(), args...)
+	return launch.Host{Program: umbraPath, Home: t.TempDir(), Temp: tempOf(t)}.Command(context.Background(), args...)
 }
 
 // nodeCommand prepares a long-running command on loopback, as a machine of its
 // own. Later flags override earlier ones.
 func nodeCommand(t *testing.T, role string, args ...string) *exec.Cmd {
 	data := t.TempDir()
-	return launch.Host{Program: umbraPath, Home: t.TempDir(), ID: data}.Node(context.Background(), data, role, args...)
+	return launch.Host{Program: umbraPath, Home: t.TempDir(), Temp: tempOf(t), ID: data}.Node(context.Background(), data, role, args...)
 }
 
 // startNode runs cmd and waits for its ready line.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -44,6 +45,22 @@ func buildAndRun(m *testing.M) int {
 	}
 	os.Setenv("GOCACHE", string(bytes.TrimSpace(cache)))
 	return m.Run()
+}
+
+// temps holds the temporary folder of each running test, by the test's name.
+var temps sync.Map
+
+// tempOf returns the temporary folder that a test's processes share. An origin keeps notes there
+// for its next start, and no other test's origin may find them. A subtest uses its parent's folder if that has one.
+func tempOf(t *testing.T) string {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if dir, ok := temps.Load(name); ok {
+			return dir.(string)
+		}
+	}
+	dir, _ := temps.LoadOrStore(t.Name(), t.TempDir())
+	t.Cleanup(func() { temps.Delete(t.Name()) })
+	return dir.(string)
 }
 
 // need returns the path of a program that the test drives.

@@ -45,7 +45,7 @@ func (p *peer) command(args ...string) []byte {
 	path, err := program()
 	must(p.w.t, err)
 	var out bytes.Buffer
-	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir}.Command(p.w.ctx, args...)
+	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir, Temp: p.dir}.Command(p.w.ctx, args...)
 	cmd.Stdout = &out
 	must(p.w.t, p.host.Start(cmd))
 	cmd.Wait() // the output shows how it went

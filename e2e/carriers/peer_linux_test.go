@@ -96,7 +96,7 @@ func (w *world) startProgram(name string, l line, role string, args ...string) *
 func (p *peer) startProgram(role string, args ...string) {
 	path, err := program()
 	must(p.w.t, err)
-	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append([]string{"--listen", ":7400", "--no-portmap"}, args...)...)
+	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir, Temp: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append([]string{"--listen", ":7400", "--no-portmap"}, args...)...)
 	events, err := cmd.StdoutPipe()
 	must(p.w.t, err)
 	p.run(cmd)

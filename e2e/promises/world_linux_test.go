@@ -25,6 +25,7 @@ type world struct {
 	t           *testing.T
 	number      int32
 	dir         string
+	temp        string // the temporary folder of all its peers
 	began       time.Time
 	random      *rand.Rand
 	link, token string
@@ -59,7 +60,7 @@ var worlds atomic.Int32
 func newWorld(t *testing.T, originArgs ...string) *world {
 	t.Parallel()
 	name := sha256.Sum256([]byte(t.Name()))
-	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
+	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), temp: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
 	w.record = record{sent: map[string]sent{}, fullOf: map[string]string{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, withdrawn: map[string]span{}, end: forever}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.ctx, w.clients = ctx, w.host(250)
@@ -134,7 +135,7 @@ func (w *world) start(p *peer) *peer {
 	}
 	cmd := exec.Command(program(p.switches != ""), append(args, p.args...)...)
 	// Each peer claims a machine of its own, so only addresses can merge hosts.
-	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+p.name, "UMBRA_LAB="+p.switches, "GOMAXPROCS=2")
+	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+p.name, "UMBRA_LAB="+p.switches, "TMPDIR="+w.temp, "GOMAXPROCS=2")
 	if p.steady {
 		cmd = w.onSteadyComputer(p, cmd)
 	}

@@ -3,6 +3,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,12 +19,13 @@ type Host struct {
 	Program string // the path of umbra
 	Home    string // replaces the user's folders, so that nothing is written there
 	ID      string // keepers with different IDs count as different hosts; empty means this computer
+	Temp    string // its temporary folder, where an origin keeps notes until the computer restarts; empty means the system's
 }
 
 // Command prepares a run of the program on the host. The end of ctx kills it.
 func (h Host) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, h.Program, args...)
-	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+h.ID, "HOME="+h.Home,
+	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+h.ID, "HOME="+h.Home, "TMPDIR="+cmp.Or(h.Temp, os.TempDir()),
 		"XDG_CACHE_HOME=", "XDG_CONFIG_HOME=", "XDG_DATA_HOME=", "XDG_STATE_HOME=")
 	return cmd
 }
