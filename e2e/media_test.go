@@ -65,8 +65,13 @@ func TestFramesThreeHopsDownAreTheEncoders(t *testing.T) {
 			t.Parallel()
 			origin := startInput(t, func(output string) *exec.Cmd {
 				return ffmpeg(t, "-re -stream_loop -1 -i "+file+" -c copy "+output)
-			}, "--upload", oneSlot, "--small", "off") // a viewer that waits for its place would begin with the small picture's frames
+			}, "--upload", oneSlot)
 			_, viewer := startThreeHops(t, origin)
+			// The viewer may have begun on the small picture, whose seconds stay in its playlist for a while.
+			played := arrivals(t, viewer)
+			eventually(t, "a playlist's worth of the full picture", func() bool {
+				return len(slices.DeleteFunc(played(), func(a arrival) bool { return len(a.data) == 0 })) >= 10
+			})
 
 			const frames = 150
 			decoders := map[string]*process{}

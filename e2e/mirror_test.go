@@ -237,7 +237,16 @@ func TestTheDocumentedSyncFollowsAFileWhoseNameBecomesAFolders(t *testing.T) {
 	o.awaitListed(len(o.files))
 	cmd := exec.CommandContext(t.Context(), need(t, "rclone"), sync...)
 	cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
-	knownbug.Open(t, "Once a folder in the archive has the name of a file that was mirrored, rclone fails and removes nothing.", cmd.Run())
+	said, err := cmd.CombinedOutput()
+	if err != nil {
+		if !bytes.Contains(said, []byte("east/lights/run: not a directory")) {
+			t.Fatalf("rclone failed for another reason: %v\n%s", err, said)
+		}
+		if !bytes.Equal(contentsOf(t, filepath.Join(dir, "mirror"))["east/lights/run"], []byte{1}) {
+			t.Error("rclone failed, and the mirror has lost its file")
+		}
+	}
+	knownbug.Open(t, "Once a folder in the archive has the name of a file that was mirrored, rclone fails and removes nothing.", err)
 }
 
 func TestMirrorsFollowCorrectionsAndWithdrawalsOfAFrameFromTheFuture(t *testing.T) {
