@@ -3,9 +3,13 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"umbra/lab/knownbug"
 )
 
 func TestInboundConnectionsAreLimitedUntilTheyClose(t *testing.T) {
@@ -96,5 +100,61 @@ func TestTenHostsCannotHoldEveryConnection(t *testing.T) {
 		if quic, tcp := take(10); quic < 1+BulkConns || tcp == 0 {
 			t.Errorf("another host gets %d connections over QUIC, and %d over TCP", quic, tcp)
 		}
+	})
+}
+
+// letsIn reports whether a host may open a connection, which lasts until ctx ends.
+func (d *connectionLimit) letsIn(ctx context.Context, host byte) bool {
+	_, err := d.admit(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 1))
+	return err == nil
+}
+
+func TestEighteenHostsCannotHoldEveryConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &connectionLimit{hosts: map[netip.Prefix]*hostUsage{}}
+		for host := range byte(18) {
+			if !d.letsIn(t.Context(), host) {
+				t.Fatalf("%d hosts are enough to hold every connection", host)
+			}
+			for range maxInbound {
+				d.letsIn(t.Context(), host)
+			}
+		}
+		time.Sleep(time.Minute)
+		var seen error
+		if !d.letsIn(t.Context(), 100) {
+			seen = fmt.Errorf("a host with no connection is refused while 18 hold %d", d.total)
+		}
+		knownbug.Open(t, "Eighteen hosts together can hold all of a keeper's connections, so that honest fetchers wait or fail.", seen)
+	})
+}
+
+func TestAFewHostsCannotUseUpTheHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// refusals counts how often a host that calls once a second is refused in 20 s, beside so many that call all the time.
+		refusals := func(greedy byte) (refused int) {
+			d := &connectionLimit{}
+			calls := func(host byte) bool {
+				return d.mayShakeHands(time.Now(), netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 32))
+			}
+			for ms := range 20_000 {
+				time.Sleep(time.Millisecond)
+				for host := range greedy {
+					calls(host)
+				}
+				if ms%1001 == 0 && !calls(100) { // out of step with the rate at which the others are let in
+					refused++
+				}
+			}
+			return refused
+		}
+		if refused := refusals(4); refused > 0 {
+			t.Fatalf("four hosts are enough to have another refused %d times", refused)
+		}
+		var seen error
+		if refused := refusals(6); refused > 0 {
+			seen = fmt.Errorf("beside six such hosts, %d of 20 calls are refused", refused)
+		}
+		knownbug.Open(t, "Five or six hosts together can use up a keeper's handshakes, so that new fetchers wait or fail.", seen)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // minute is about a minute of chunks.
@@ -160,6 +161,10 @@ func TestASnapshotThatIsRestoredTwiceSharesNoNumber(t *testing.T) {
 	if err := sharedByRestores(time.Hour, 20); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestManyRestoresOfAnOldSnapshotShareNoNumber(t *testing.T) {
+	knownbug.Open(t, "If one copy of an origin's folder is started twice with the clock at the same second, the two runs can by chance give one chunk number two contents.", sharedByRestores(365*24*time.Hour, 500))
 }
 
 func TestNumbersRiseForDecadesAndStayExactInJavaScript(t *testing.T) {

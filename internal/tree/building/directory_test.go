@@ -1,6 +1,7 @@
 package building
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
+	"umbra/lab/knownbug"
 )
 
 type directoryRig struct {
@@ -206,4 +208,48 @@ func TestALineIsCrowdedOnlyIfManyAtItsAddressSaySo(t *testing.T) {
 			t.Errorf("%+v: got %d", c, last.Squeeze)
 		}
 	}
+}
+
+func TestAFloodOfVisitsLeavesOtherAddressesTheirAnswers(t *testing.T) {
+	// unanswered counts the school's visits, of 100 in 10 s, that get no answer beside so many from elsewhere in each millisecond.
+	unanswered := func(flood int) (count int) {
+		r := newDirectoryRig(10 * unit.Mbps)
+		for ms := range 10_000 {
+			r.now = r.now.Add(time.Millisecond)
+			for range flood {
+				r.send(elsewhere, wire.Indoors{Visit: new(newcomer(1 + ms%20))})
+			}
+			if ms%100 == 0 && len(r.send(school(1), wire.Indoors{Visit: new(newcomer(50))})) == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	if count := unanswered(0); count > 0 {
+		t.Fatalf("with no flood, %d visits get no answer", count)
+	}
+	var seen error
+	if count := unanswered(2); count > 0 {
+		seen = fmt.Errorf("%d of 100 visits get no answer", count)
+	}
+	knownbug.Open(t, "One stranger can use up an entry peer's answers to screens, so that a building's screens each take their own copy.", seen)
+}
+
+func TestScreensThatDoNotExistHideNoRealOne(t *testing.T) {
+	r, head := newDirectoryRig(100*unit.Mbps), member(1, 1, 0)
+	head.Pass = r.visit(school(1), head).Pass
+	r.visit(school(1), head)
+	if got := named(r.visit(school(2), newcomer(2))); !slices.Contains(got, 1) {
+		t.Fatalf("with no liar, a joiner is told of %v", got)
+	}
+	for n := 100; n < 300; n++ {
+		invented := member(n, n, 0)
+		invented.Pass = head.Pass // the liar is at the same address
+		r.visit(school(9), invented)
+	}
+	var seen error
+	if got := named(r.visit(school(3), newcomer(3))); !slices.Contains(got, 1) {
+		seen = fmt.Errorf("a joiner is told only of %v", got)
+	}
+	knownbug.Open(t, "Somebody at a building's public address can list screens that do not exist, which hides the real ones from a joiner.", seen)
 }
