@@ -119,6 +119,7 @@ describes the product as it is today.
 
 - [The checker](checker.md)
 - [The promises, listed and checked from outside](promises-from-outside.md)
+- [A breach is no exception](breaches-and-exceptions.md)
 - [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), and [the crowd on them](crowd-on-machines.md)
 - [The simulator's engine](simulator-engine.md), [fitting a million viewers into one machine](simulator-million.md), and [the archive in the simulator](simulator-archive.md)
 - [What random fault schedules found](random-faults.md)
