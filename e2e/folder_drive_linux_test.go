@@ -125,14 +125,18 @@ func TestAnOriginDoesNotForgetWhatWaitsOnADriveThatIsAway(t *testing.T) {
 	data := t.TempDir()
 	must(t, os.Symlink(drive, filepath.Join(data, "archive")))
 	origin, in := stoppedOrigin(t, data)
-	must(t, os.Remove(in("archive")))
-	must(t, os.Mkdir(in("archive"), 0o700))
-
-	without := start(t, nodeCommand(t, "origin", "--data", data, "--rtmp", "off"))
-	eventually(t, "a refusal or a start", func() bool { return without.exited() || without.stdout.String() != "" })
-	if said := without.stderr.String(); !strings.Contains(said, "not mounted") {
-		t.Fatalf("it started without its drive: %s", said)
+	expectRefusal := func() {
+		without := start(t, nodeCommand(t, "origin", "--data", data, "--rtmp", "off"))
+		eventually(t, "a refusal or a start", func() bool { return without.exited() || without.stdout.String() != "" })
+		if said := without.stderr.String(); !strings.Contains(said, "not mounted") {
+			t.Fatalf("it started without its drive: %s", said)
+		}
 	}
+	must(t, os.RemoveAll(drive)) // the link led to a folder on the drive
+	expectRefusal()
+	must(t, os.Remove(in("archive")))
+	must(t, os.Mkdir(in("archive"), 0o700)) // or the folder was the mount point
+	expectRefusal()
 
 	must(t, os.Remove(in("drive.json")))
 	origin = origin.restart()

@@ -11,3 +11,5 @@
 **Test.** TestASecretIsFoundWhereverUmbraOrItsManualPutsIt
 
 **Cost.** Another program's key or token of 32 hex digits is kept out too.
+
+**Afterwards.** A tester of the fix found keys in lists of arguments that still went out, and harmless files that were kept out, such as `fitsheader --key INSTRUMENT`. The test now has both kinds.

@@ -11,3 +11,5 @@
 **Test.** TestAnOriginDoesNotForgetWhatWaitsOnADriveThatIsAway
 
 **Cost.** Such an origin needs its drive, or the deletion of `drive.json`, before the show can go on there.
+
+**Afterwards.** A tester of the fix found that a link to a folder on the drive, which leads nowhere while that is away, was let through. It is refused too.

@@ -13,3 +13,5 @@
 **Test.** TestAWatchAccountsForEachFrameWhileItsLineIsDown
 
 **Cost.** Three reads of 1 KiB for each state of a waiting file. A note that is rewritten while it waits for the line now counts as failed, since that version was never archived.
+
+**Afterwards.** A tester of the fix broke the first form, three samples of 1 KiB, in three ways. On a black sky all three were zero. A header that grew by a block shifted them, and so did fail. And on a card, a capture that grew and was renamed between two scans failed. There are now seven samples of 16 KiB, which are also sought after a shift, and in newer files. See TestTwoPicturesOfTheSunOnABlackSkyAreToldApart and TestACaptureThatIsRenamedAsItEndsIsKnownOnACard. Two frames that agree in all seven samples still pass for one.

@@ -46,11 +46,11 @@ func (a *ArchiveDrive) Check() error {
 func ArchiveMountPoint(data string) (string, error) {
 	folder := filepath.Join(data, archive.Folder)
 	now, err := drive.MountPoint(folder)
-	if err != nil {
-		return "", nil // the archive makes the folder, or says why it cannot
-	}
 	var last driveRecord
 	datadir.Read(data, driveFile, &last) // a damaged one is written again
+	if _, notLink := os.Readlink(folder); err != nil && (notLink != nil || last.MountPoint == "") {
+		return "", nil // the archive makes the folder, or says why it cannot
+	}
 	empty := archive.HoldsNothing(data)
 	if secret.IsOriginFolder(data) { // it has no shelves
 		empty = !archive.Begun(data)

@@ -30,7 +30,11 @@ func (s *adder) reportGone(found []file) {
 	maps.DeleteFunc(waiting, func(f file, _ sighting) bool { return all.at[f.source()] == f })
 	for _, w := range slices.SortedFunc(maps.Values(waiting), func(a, b sighting) int { return strings.Compare(a.path, b.path) }) {
 		successor, taken := all.at[w.source()]
-		if f, same := all.find(w); same {
+		f, same := all.find(w)
+		if !same {
+			f, same = all.findGrown(w)
+		}
+		if same {
 			s.follow(w, sight(f, w.first, now))
 		} else if !taken {
 			s.noteGone(w, errGone)

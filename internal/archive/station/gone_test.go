@@ -44,8 +44,12 @@ func TestAWatchAccountsForEachFrameWhileItsLineIsDown(t *testing.T) {
 		"it grows, and is moved away": {func(path string) error { return errors.Join(grow(path), moveAway(path)) }, "failed"},
 		"it grows, and is begun anew": {func(path string) error { return errors.Join(grow(path), os.Truncate(path, 0), write(path)) }, "failed"},
 		"it grows":                    {grow, ""},
-		"its header is rewritten":     {func(path string) error { return writeAt(path, 0, 200) }, ""},
-		"it makes way for the next":   {func(path string) error { return errors.Join(os.Rename(path, path+".1"), write(path)) }, ""},
+		"its header grows": {func(path string) error {
+			frame, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, append(make([]byte, 2880), frame...), 0o600), writeAt(path, 0, 200))
+		}, ""},
+		"its header is rewritten":   {func(path string) error { return writeAt(path, 0, 200) }, ""},
+		"it makes way for the next": {func(path string) error { return errors.Join(os.Rename(path, path+".1"), write(path)) }, ""},
 		"it is renamed, and soon leaves": {func(path string) error {
 			err := os.Rename(path, path+".1")
 			time.Sleep(time.Second)
@@ -102,5 +106,38 @@ func TestARenamedFrameIsKnownOnACardThatHasNoInodes(t *testing.T) {
 		if s.reportGone(scanCard()); err != nil || len(s.vanished) > 0 != replaced {
 			t.Errorf("with other bytes: %v; %d count as lost: %v", replaced, len(s.vanished), err)
 		}
+	}
+}
+
+func TestTwoPicturesOfTheSunOnABlackSkyAreToldApart(t *testing.T) {
+	const rowBytes, rows = 3 * 1920, 1080
+	path := filepath.Join(t.TempDir(), "sun")
+	err := errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, rowBytes*rows))
+	take := func() file {
+		for row := int64(400); row < 680; row++ {
+			err = errors.Join(err, writeAt(path, row*rowBytes+rowBytes/2, 800))
+		}
+		return file{path: path, size: rowBytes * rows}
+	}
+	if first := sight(take(), time.Now(), time.Now()); first.bytesRemainIn(take()) || err != nil {
+		t.Errorf("the second passes for the first: %v", err)
+	}
+}
+
+func TestACaptureThatIsRenamedAsItEndsIsKnownOnACard(t *testing.T) {
+	dir := t.TempDir()
+	s := newAdder(t.Context(), AddJob{Paths: []string{dir}}, new(Receipt), func(AddEvent) {})
+	path := filepath.Join(dir, "capture.tmp")
+	for part := range int64(3) {
+		err := writeAt(path, part*frameBytes, frameBytes)
+		if part == 2 {
+			err = errors.Join(err, os.Rename(path, filepath.Join(dir, "capture.ser")))
+		}
+		files := s.scan()
+		files[0].change = change{}
+		if s.reportGone(files); err != nil || len(s.vanished) > 0 {
+			t.Fatalf("after part %d, %d count as lost: %v", part, len(s.vanished), err)
+		}
+		s.sort(files)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -13,41 +14,55 @@ type sighting struct {
 	file
 	first time.Time // when it was first seen, under any name and at any size
 	since time.Time // when it was first seen as it is
-	// samples has a checksum of sampleBytes at each inner quarter of the file. It is zero where nothing was written yet.
-	// The two ends are left out, since a capture program rewrites a header or an index last.
-	samples [3]uint32
+	// samples has one for each inner eighth of the file. The two ends are left out, since a capture program rewrites a header or an index last.
+	samples [7]sample
 }
 
-const sampleBytes = 1 << 10
+// sample is a checksum of some bytes. It leaves out zeroes at their end, where nothing may have been written yet.
+type sample struct{ length, sum uint32 }
+
+// sampleBytes spans a whole row of a picture, whose edges may be black.
+const sampleBytes = 16 << 10
 
 func sight(f file, first, now time.Time) sighting {
-	return sighting{f, first, now, readSamples(f.path, f.size)}
-}
-
-// readSamples takes a file to have the given size. What cannot be read counts as not written.
-func readSamples(path string, size int64) (samples [3]uint32) {
-	opened, err := os.Open(path)
-	if err != nil {
-		return samples
-	}
-	defer opened.Close()
-	for i := range samples {
-		offset := size * int64(i+1) / 4
-		block := make([]byte, max(0, min(sampleBytes, size-offset)))
-		opened.ReadAt(block, offset)
-		samples[i] = crc32.ChecksumIEEE(bytes.TrimRight(block, "\x00"))
-	}
-	return samples
-}
-
-// bytesRemainIn reports whether a file still has the bytes that were sampled.
-func (w sighting) bytesRemainIn(f file) bool {
-	for i, sample := range readSamples(f.path, w.size) {
-		if w.samples[i] != 0 && w.samples[i] != sample {
-			return false
+	w := sighting{file: f, first: first, since: now}
+	if opened, err := os.Open(f.path); err == nil { // what cannot be read counts as not written
+		defer opened.Close()
+		for i := range w.samples {
+			w.samples[i] = readSample(opened, w.offsetOf(i), min(sampleBytes, 1+f.size/16))
 		}
 	}
-	return true
+	return w
+}
+
+func (w sighting) offsetOf(sample int) int64 {
+	return w.size * int64(sample+1) / int64(len(w.samples)+1)
+}
+
+func (w sighting) hasSamples() bool { return w.samples != [len(w.samples)]sample{} }
+
+func readSample(opened *os.File, offset, length int64) sample {
+	block := make([]byte, length)
+	opened.ReadAt(block, offset)
+	block = bytes.TrimRight(block, "\x00")
+	return sample{uint32(len(block)), crc32.ChecksumIEEE(block)}
+}
+
+// bytesRemainIn reports whether a file still has the bytes that were sampled. A header of another size may have shifted them.
+func (w sighting) bytesRemainIn(f file) bool {
+	opened, err := os.Open(f.path)
+	if err != nil {
+		return !w.hasSamples()
+	}
+	defer opened.Close()
+	return slices.ContainsFunc([]int64{0, f.size - w.size}, func(shift int64) bool {
+		for i, was := range w.samples {
+			if readSample(opened, w.offsetOf(i)+shift, int64(was.length)) != was {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // isOtherThan reports whether the system shows that two files are not one. An inode alone does not show that
@@ -86,6 +101,19 @@ func (all scanned) find(w sighting) (file, bool) {
 			if !f.isOtherThan(w.file) && w.bytesRemainIn(f) {
 				return f, true
 			}
+		}
+	}
+	return file{}, false
+}
+
+// findGrown is find for a capture that has both grown and been renamed since the last scan, on a drive whose inodes do not last.
+func (all scanned) findGrown(w sighting) (file, bool) {
+	if w.change.born != 0 || w.since.Equal(w.first) || !w.hasSamples() {
+		return file{}, false
+	}
+	for _, f := range all.at {
+		if f.time >= w.time && f.size >= w.size && !f.isOtherThan(w.file) && w.bytesRemainIn(f) {
+			return f, true
 		}
 	}
 	return file{}, false

@@ -13,12 +13,17 @@ import (
 
 const (
 	// gets stands between a name and its value in a command, a script, a file of settings or JSON.
-	gets = `["']?(?:\s*[=:]|\s)[\s\\]*["']?`
+	gets = `["']?(?:[ \t]*[=:]|[ \t])[ \t]*["']?`
+	// takes stands between a flag and its value, also on the next line or in a list of arguments.
+	takes = `(?:[\s\\^"'=,-]|</?string>)+`
 	// generated is a pass, or a stream key or token that umbra has made.
 	generated = `[0-9a-f]{32}\b`
-	// anySecret also matches one that the operator has chosen. Words such as KEY and $TOKEN stand for a secret, and do not match.
-	anySecret = `[\w.~-]{10}`
+	// anySecret also matches one that the operator has chosen. It counts unless it is a placeholder.
+	anySecret = `([\w.~-]{10,})`
 )
+
+// placeholder matches what instructions write in place of a secret, such as YOUR_KEY_HERE.
+var placeholder = regexp.MustCompile(`^((your|my|the|umbra|stream|telescope|key|token|goes|here)[_-]?)+$`)
 
 // The patterns are for text in lower case. Each begins with plain text, which makes the search of a frame cheap.
 var kinds = []struct {
@@ -28,10 +33,10 @@ var kinds = []struct {
 	{"a private key of umbra's", compile(`"seed"\s*:\s*"[a-z0-9+/\\]{43,}=`)},
 	{"a station's key", compile(`"umbra_station"\s*:`)},
 	{"a key or password of umbra's", compile(`"secret"\s*:\s*"(?:[a-z2-7]{26}|[a-z0-9+/]{43}=)"`)},
-	{"the pass for a broadcast's servers", compile(`pass` + gets + generated)},
+	{"the pass for a broadcast's servers", compile(`pass`+gets+generated, `--pass`+takes+generated)},
 	{"an origin's stream key", compile(`"stream_key"\s*:\s*"[^"]`, `"rtmp_url"\s*:\s*"[^"]`, `"srt_url"\s*:\s*"[^"]`,
-		`rtmp://[^\s/]+/live/`+anySecret, `srt://\S*passphrase=`+anySecret, `--key`+gets+anySecret, `umbra_stream_key`+gets+anySecret,
-		`key`+gets+generated, `passphrase`+gets+generated)},
+		`rtmp://[^\s/]+/live/`+anySecret, `srt://\S*passphrase=`+anySecret, `--key`+takes+generated, `send\b(?:.|[\\^]\r?\n)*?--key`+takes+anySecret, `umbra_stream_key`+gets+anySecret,
+		`"key`+gets+generated, `\nkey`+gets+generated, ` key`+gets+generated, `stream.?key`+gets+generated, `passphrase`+gets+generated)},
 	{"a token for umbra's controls", compile(`"record"\s*:\s*\{\s*"token"\s*:`, `"event":"ready".*"token":"[^"]`,
 		`/#token=`+anySecret, `authorization`+gets+`bearer\s+`+anySecret, `token`+gets+generated)},
 }
@@ -45,16 +50,21 @@ func compile(patterns ...string) (all []*regexp.Regexp) {
 
 // kindIn returns the kind of secret that a text holds, or "".
 func kindIn(text []byte) Found {
-	lower := make([]byte, len(text)) // bytes.ToLower would decode a frame's pixels as UTF-8
-	for i, c := range text {
-		if lower[i] = c; 'A' <= c && c <= 'Z' {
-			lower[i] += 'a' - 'A'
+	lower := append(make([]byte, 0, 1+len(text)), '\n') // bytes.ToLower would decode a frame's pixels as UTF-8
+	for _, c := range text {
+		if 'A' <= c && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		if c != 0 { // PowerShell appends UTF-16 to a plain text
+			lower = append(lower, c)
 		}
 	}
 	for _, kind := range kinds {
 		for _, pattern := range kind.patterns {
-			if pattern.Match(lower) {
-				return kind.what
+			for _, match := range pattern.FindAllSubmatch(lower, -1) {
+				if !placeholder.Match(match[len(match)-1]) {
+					return kind.what
+				}
 			}
 		}
 	}
