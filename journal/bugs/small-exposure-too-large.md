@@ -11,3 +11,5 @@
 **Test.** TestALongExposureWithMuchSoundCanBeSentInTime
 
 **Cost.** Such a thinned picture has no sound.
+
+**Afterwards.** A tester of the fix found that 6 s was too tight: at low rates ffmpeg's own chunks were refused. The bound is now 9 s of the rate, which takes 6 s to send, and an encoded chunk also drops its sound before its picture.

@@ -13,9 +13,13 @@ import (
 // in that to be shown without ffmpeg, and it reaches a viewer on the slowest line this much late.
 const MaxBurst = 4 * time.Second
 
-// longestShare is the most of its own length that a chunk may spend on top of MaxBurst. A long exposure is sent all at once,
-// and viewers give up on a chunk that takes 8 s to come.
-const longestShare = 2 * time.Second
+const (
+	// largestChunk is the most that one chunk may have, as time at the rate. A long exposure is sent all at once, at one and
+	// a half times the rate, and viewers give up on a chunk that takes 8 s to come.
+	largestChunk = 9 * time.Second
+	// longestShare is the length beyond which a chunk is one long exposure, whose picture needs no more bytes.
+	longestShare = 2 * time.Second
+)
 
 var errOverRate = errors.New("ffmpeg does not keep to the rate")
 
@@ -31,7 +35,7 @@ func (b budget) debtAfter(size int, length media.Ticks) int {
 }
 
 func (b budget) allows(size int, length media.Ticks) bool {
-	return b.debtAfter(size, length) <= b.rate.Bytes(MaxBurst) && size <= b.rate.Bytes(MaxBurst+longestShare)
+	return b.debtAfter(size, length) <= b.rate.Bytes(MaxBurst) && size <= b.rate.Bytes(largestChunk)
 }
 
 // output makes one stream of what ffmpeg has encoded and what has to be thinned.
@@ -46,6 +50,10 @@ func (o *output) next(header chunk.Header, s second, encoded outcome) Chunk {
 	made := Chunk{Header: header, Method: Encoded, Why: encoded.err}
 	content := encoded.content
 	if made.Why == nil {
+		made.Bytes, made.Why = o.pack(content, s)
+	}
+	if made.Why == errOverRate && s.length().Duration() > longestShare { // the sound gives way to the picture
+		content.Audio = nil
 		made.Bytes, made.Why = o.pack(content, s)
 	}
 	if made.Why == nil {

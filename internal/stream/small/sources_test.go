@@ -9,6 +9,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 	"umbra/lab/knownbug"
@@ -60,6 +61,12 @@ func TestALongExposureWithMuchSoundCanBeSentInTime(t *testing.T) {
 	made := shrink(t, "no-such-ffmpeg", testRate, []media.Content{exposure})[0]
 	if took := testRate.Time(len(made.Bytes)); took.Seconds() > 8 || !bytes.Contains(made.Bytes, exposure.Video[0].Data) {
 		t.Errorf("the chunk is %s, and takes %v to send", made.Method, took)
+	}
+	for _, rate := range []unit.Rate{MinRate, 100 * unit.Kbps} {
+		made := shrink(t, "ffmpeg", rate, []media.Content{exposure})
+		if wantMethods(t, made, Encoded); rate > MinRate && len(parse(t, made[0].Bytes).Audio) == 0 {
+			t.Errorf("at %v it has no sound", rate)
+		}
 	}
 }
 
