@@ -60,7 +60,7 @@ func (s seal) locked(change func() error) error {
 	return change()
 }
 
-var sealFileName = fileNames(sealMark + `|-?\d+`)
+var sealFileName = fileNames(sealMark + `|0|\d{15,}`)
 
 // files names the seal's own files. Any other in its folder is the owner's.
 func (s seal) files() ([]string, error) {

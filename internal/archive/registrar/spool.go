@@ -124,9 +124,10 @@ func openSpool(fsys *writeback.FS) (*spool, error) {
 	slices.SortFunc(files, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
 	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}, marked: map[string]bool{}}
 	for _, file := range files {
-		if name, isMark := strings.CutSuffix(file, markSuffix); isMark {
+		name, isMark := strings.CutSuffix(file, markSuffix)
+		if _, _, own := catalogue.ParseChunkName(chunkName(name)); own && isMark {
 			s.marked[name] = true
-		} else if _, _, own := catalogue.ParseChunkName(chunkName(file)); own {
+		} else if own {
 			s.enqueue(file)
 		}
 	}
