@@ -8,6 +8,8 @@
 
 **Fix.** A chunk counts for 1.25 s, or up to the chunk that continues it. A second is wanted unless the show had a picture at both of its ends. The hole was then 0.1 s.
 
+**Other options and wrong turns.** The first fix took a chunk that was still on its way for a hole. A second outside test found up to all of a reserve's seconds archived, with no fault. The answer now waits until a later chunk is whole, or for 30 s.
+
 **Test.** TestTheShowHasAPictureOnlyWhileAChunkLasts.
 
 **Cost.** The part of a hole before the reserve's next keyframe is archived, but cannot be played without seconds that stay in `not-wanted/`.

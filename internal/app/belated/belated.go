@@ -148,12 +148,13 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	if !knowsFirst || !knowsLast {
 		return sent.Unknown
 	}
-	chosen := j.wasChosen(s, first.Made) || j.wasChosen(s, last.Made)
+	need := max(j.needFor(s, first.Made), j.needFor(s, last.Made))
 	switch fate := fateOnAir(j.offAir, s, first, last); {
-	case fate == sent.Unwanted || !chosen:
+	case fate == sent.Unwanted || need == needless:
 		if !j.isChosenInFuture(s.Telescope) {
 			return j.refusal(last.Made.Add(last.span))
 		}
+	case need == tooSoon:
 	case j.closed:
 		return sent.Closed
 	default:
@@ -193,10 +194,35 @@ func fateOnAir(off offair.Stretches, s sent.Second, first, last reading) sent.Fa
 	return sent.Wanted
 }
 
-// wasChosen reports whether the show wanted a second's telescope for all of it. It wants one in reserve only while it has no other picture.
-func (j judge) wasChosen(s sent.Second, made unit.Instant) bool {
-	standing := min(j.choices.StandingOf(s.Telescope, made), j.choices.StandingOf(s.Telescope, made.Add(s.Span)))
-	return standing == director.Chosen || standing == director.InReserve && !(j.archive.HadPicture(made) && j.archive.HadPicture(made.Add(s.Span)))
+// A need says whether the show wanted a second's telescope.
+type need int
+
+// The needs, from the least.
+const (
+	needless need = iota
+	tooSoon       // the chunk on air at that time may still be on its way
+	needed
+)
+
+// needFor returns the need for all of a second. The show wants a telescope in reserve only while it has no other picture.
+func (j judge) needFor(s sent.Second, made unit.Instant) need {
+	switch min(j.choices.StandingOf(s.Telescope, made), j.choices.StandingOf(s.Telescope, made.Add(s.Span))) {
+	case director.Chosen:
+		return needed
+	case director.InReserve:
+		return max(j.needAt(made), j.needAt(made.Add(s.Span)))
+	}
+	return needless
+}
+
+func (j judge) needAt(at unit.Instant) need {
+	switch had, known := j.archive.HadPicture(at); {
+	case had:
+		return needless
+	case known || j.node.Date(j.local).Sub(at) > media.MaxSpan.Duration(): // no exposure lasts longer
+		return needed
+	}
+	return tooSoon
 }
 
 // isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.

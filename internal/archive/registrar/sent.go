@@ -31,7 +31,9 @@ type sentSeconds struct {
 	aired    map[int64][]chunk.Moment // by airedSlot, of chunks from any source
 	// uncounted has the prints of the archived chunks that have more pictures than can be counted.
 	uncounted map[sent.ID][]uint32
-	// continued has the date of each archived chunk that is no break, under the number of the chunk before. A long exposure lasts until then.
+	// airedUntil is the date of the live stream's newest chunk.
+	airedUntil unit.Instant
+	// continued has the date of each chunk that is no break, under the number of the chunk before. A long exposure lasts until then.
 	continued map[uint64]unit.Instant
 
 	reading     sync.Mutex // it guards what follows
@@ -49,17 +51,21 @@ type heldSecond struct {
 func airedSlot(at unit.Instant) int64 { return int64(at) / int64(media.MaxSpan.Duration()) }
 
 // noteAired takes a chunk of the live stream. The caller holds mu.
-func (s *sentSeconds) noteAired(at chunk.Moment) {
+func (s *sentSeconds) noteAired(at chunk.Moment, isBreak bool) {
+	if s.airedUntil = max(s.airedUntil, at.Time); !isBreak {
+		s.continued[at.Seq-1] = at.Time
+	}
 	if slot := airedSlot(at.Time); !slices.Contains(s.aired[slot], at) {
 		s.aired[slot] = append(s.aired[slot], at)
 	}
 }
 
-func (s *sentSeconds) hadPicture(at unit.Instant) bool {
+func (s *sentSeconds) hadPicture(at unit.Instant) (had, known bool) {
 	s.lock()
 	defer s.mu.Unlock()
 	covers := func(c chunk.Moment) bool { return c.Time <= at && at < max(c.Time.Add(airedFor), s.continued[c.Seq]) }
-	return slices.ContainsFunc(s.aired[airedSlot(at)], covers) || slices.ContainsFunc(s.aired[airedSlot(at)-1], covers)
+	had = slices.ContainsFunc(s.aired[airedSlot(at)], covers) || slices.ContainsFunc(s.aired[airedSlot(at)-1], covers)
+	return had, had || at < s.airedUntil
 }
 
 // lock also makes the maps.
@@ -77,10 +83,11 @@ func (s *sentSeconds) hold(c *chunk.Chunk, record chain.Record) {
 	if !id.IsZero() {
 		pictures = media.PicturesOf(c.Bytes())
 	}
+	content, _ := media.Parse(c.Bytes())
 	s.lock()
 	defer s.mu.Unlock()
 	if !record.Late {
-		s.noteAired(chunk.Moment{Seq: c.Seq, Time: c.Time})
+		s.noteAired(chunk.Moment{Seq: c.Seq, Time: c.Time}, content.Break)
 	}
 	if !id.IsZero() && pictures.Count >= s.held[id].pictures.Count {
 		s.held[id] = heldSecond{name: catalogue.ChunkName(c.Run, c.Seq), pictures: pictures}
@@ -93,10 +100,7 @@ func (s *sentSeconds) noteArchived(it catalogue.Item) {
 	s.lock()
 	defer s.mu.Unlock()
 	if !record.Late {
-		s.noteAired(chunk.Moment{Seq: it.Seq, Time: unit.Instant(it.Time)})
-		if it.Facts.Start != catalogue.Break {
-			s.continued[it.Seq-1] = unit.Instant(it.Time)
-		}
+		s.noteAired(chunk.Moment{Seq: it.Seq, Time: unit.Instant(it.Time)}, it.Facts.Start == catalogue.Break)
 	}
 	if id.IsZero() {
 		return
@@ -164,8 +168,10 @@ func (r *Registrar) FateOf(second sent.Second) sent.Fate {
 	return sent.Held
 }
 
-// HadPicture reports whether the show had any source at some time.
-func (r *Registrar) HadPicture(at unit.Instant) bool { return r.stream.feed.sent.hadPicture(at) }
+// HadPicture reports whether the show had any source at some time. That it had none is known only once a later chunk is whole.
+func (r *Registrar) HadPicture(at unit.Instant) (had, known bool) {
+	return r.stream.feed.sent.hadPicture(at)
+}
 
 // ReachesQuorum reports whether enough keepers answer to archive anything. They would tell of the other origin's decisions.
 func (r *Registrar) ReachesQuorum() bool {

@@ -16,8 +16,8 @@ func TestTheShowHasAPictureOnlyWhileAChunkLasts(t *testing.T) {
 		s.noteArchived(catalogue.Item{File: &catalogue.File{Seq: seq, Time: at}})
 	}
 	for at, want := range map[unit.Instant]bool{27.9e9: false, 28.99e9: true, 30.1e9: true, 30.5e9: false, 34.5e9: false, 42e9: true, 47e9: false} {
-		if s.hadPicture(at) != want {
-			t.Errorf("at %v it says %v", at.Sub(0), !want)
+		if had, known := s.hadPicture(at); had != want || known != (at < 47e9) {
+			t.Errorf("at %v it says %v, and that is known: %v", at.Sub(0), had, known)
 		}
 	}
 }
