@@ -37,6 +37,9 @@ func Explains(delay Delay, isBreak bool) (why Delay, final bool) {
 	return delay, delay != Unexplained
 }
 
+// FellBehind reports whether a chunk took so much longer to come than its timestamps span that its own delay needs an explanation.
+func FellBehind(took, span time.Duration) bool { return took-span > UsualDelay }
+
 // airtime decides which chunks belong to the broadcast. A late chunk may be dated on one side of an end or a reopening, and come on
 // the other. The date decides if the chunk was held up in transit, and the arrival if the source's clock is at fault. Until that is known,
 // the chunk waits. If it never is, what came on air is archived, and what came off air is counted as lost.
@@ -129,16 +132,30 @@ func (s *Slicer) judge() (keep bool, waits *standing) {
 // judgeWhole takes the source's newest chunk, which has waited to be whole.
 func (s *Slicer) judgeWhole(c *openChunk) {
 	whole := c.sign(s.cfg.Signer)
-	span := s.span(whole.Bytes())
+	span, why := s.span(whole.Bytes()), s.start.Delay
+	if why == InTransit && s.fellBehind(whole.Bytes()) {
+		why = Unexplained
+	}
 	switch *c.waits = s.standing(span); {
-	case c.waits.inDoubt(s.start.Delay):
+	case c.waits.inDoubt(why) && why != s.start.Delay && !s.start.Sent.IsZero():
+		// The sender knows whether its camera or its line was slow, and offers the second again.
+	case c.waits.inDoubt(why):
 		s.airtime.waiting = append(s.airtime.waiting, c)
-	case c.waits.onAir(s.start.Delay):
+	case c.waits.onAir(why):
 		s.cfg.OnUnshown(whole)
 	default:
 		s.discard(span)
 		s.setAside(c)
 	}
+}
+
+// fellBehind is FellBehind for the source's newest chunk, if that has timestamps.
+func (s *Slicer) fellBehind(whole []byte) bool {
+	if s.cfg.Span == nil {
+		return false
+	}
+	span, known := s.cfg.Span(whole)
+	return known && FellBehind(s.wroteAt.Sub(s.beganAt), span)
 }
 
 // discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one,
@@ -236,7 +253,8 @@ func (s *Slicer) SetOffAir(now unit.Instant, decided offair.Stretches) {
 func (s *Slicer) judgeOpen() {
 	keep, c := false, s.open
 	if c != nil && c.header.Seq != 0 {
-		keep, c.waits = s.judge()
+		keep, _ = s.judge()
+		c.waits = new(standing) // its rest may yet fall behind
 	}
 	s.hide()
 	if !keep && c != nil {

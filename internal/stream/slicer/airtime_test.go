@@ -198,3 +198,23 @@ func TestWhatCameOnAirIsNotDatedOffAir(t *testing.T) {
 		t.Errorf("%d chunks are kept, and the first is dated %v before the reopening", len(kept), off.To.Sub(kept[0].Time))
 	}
 }
+
+func TestAChunkThatFallsBehindAcrossTheEndWaitsForItsExplanation(t *testing.T) {
+	for why, want := range map[Delay]bool{InTransit: true, AtSource: false, Unexplained: false} {
+		r := start(began, 1, usedNumber{}).feedSeconds(1)
+		r.cfg.Span = func([]byte) (time.Duration, bool) { return 900 * time.Millisecond, true }
+		r.Begin(r.now, Start{Made: r.now, After: time.Second})
+		for i := range 5 {
+			if r.wait(time.Second); i == 2 {
+				r.End(r.now)
+			}
+			r.Write(r.now, []byte{99})
+		}
+		r.EndChunk(r.now)
+		r.sendLate(0, 1, why)
+		r.wait(2 * IdleAfter)
+		if got := slices.ContainsFunc(r.unshown, func(c *chunk.Chunk) bool { return c.Bytes()[0] == 99 }); got != want {
+			t.Errorf("with delay %v, its being archived is %v", why, got)
+		}
+	}
+}

@@ -43,9 +43,13 @@ func (s *Spool) description(c *second) Second {
 	if followed := c.tape.note.Followed; followed != 0 {
 		held = min(max(0, c.Made.Sub(followed)), c.Lead)
 	}
+	delay := c.Delay
+	if delay == slicer.Unexplained && s.isAccepted(c.tape) {
+		delay = slicer.InTransit
+	}
 	return Second{
 		ID: c.ID, Made: c.Made.Add(-held), Span: c.span, Lead: c.Lead - held, Pictures: c.pictures, Print: c.print,
-		Late: c.Late, Took: c.Took, Delay: c.Delay, Undated: s.isUndated(c.tape),
+		Late: c.Late, Took: c.Took, Delay: delay, Undated: s.isUndated(c.tape),
 	}
 }
 

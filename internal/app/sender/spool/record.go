@@ -132,6 +132,9 @@ func (s *Spool) EndChunk() {
 		c := s.newest()
 		c.describe(joined(c.parts))
 		c.Took = took(c.parts)
+		if c.Delay == slicer.InTransit && slicer.FellBehind(c.Took, c.span) {
+			c.Delay, s.unexplained = slicer.Unexplained, append(s.unexplained, c)
+		}
 		c.endings = []header{c.header}
 		if c.size > chunk.MaxSize {
 			s.lose(c) // no origin would take it

@@ -152,7 +152,12 @@ func TestADoubtfulSecondWaitsForItsExplanationAndIsThenKept(t *testing.T) {
 			t.Errorf("it says %+v", got)
 		}
 		expectLeftOut(t, fsys, s.Tape(), "[1]")
-		expect(t, open(t, fsys), "[1:3] lost 0")
+		cfg := configFor(fsys)
+		cfg.Accepted = []uint64{s.Tape()}
+		s = openAs(t, cfg)
+		if expect(t, s, "[1:3] lost 0"); s.Owed(0, 1)[0].Delay != sent.InTransit {
+			t.Error("its date does not decide, though the user has said so")
+		}
 	})
 }
 
@@ -215,4 +220,17 @@ func TestDatesAreInDoubtIfAClockCameAndWentWithinADrop(t *testing.T) {
 			expect(t, open(t, fsys), want)
 		})
 	}
+}
+
+func TestASecondThatFallsBehindItsTimestampsNeedsAnExplanation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, fakedisk.New())
+		begin(s, fragments)
+		time.Sleep(3 * time.Second)
+		s.Write(partsOf(1)[fragments])
+		s.EndChunk()
+		if got := s.Owed(0, 1)[0]; got.Delay != sent.Unexplained || got.Took != 3*time.Second {
+			t.Errorf("it is %+v", got)
+		}
+	})
 }
