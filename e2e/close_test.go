@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"umbra/internal/app/sender"
+	"umbra/internal/archive"
 )
 
 func TestTheArchiveIsClosedOnlyOnceASenderHasDeliveredTheShow(t *testing.T) {
@@ -35,4 +38,27 @@ func TestTheArchiveIsClosedOnlyOnceASenderHasDeliveredTheShow(t *testing.T) {
 	}
 	origin.control("mark", `{"name":"Second contact"}`, 400)
 	origin.control("unmark", `{"name":"Second contact"}`, 400)
+}
+
+func TestASenderOnAnotherCardAtTheSamePathSettlesNothing(t *testing.T) {
+	t.Parallel()
+	origin, card := startOrigin(t), filepath.Join(t.TempDir(), "card")
+	send := func() *node {
+		n := startNode(t, umbra(t, "send", origin.Link, "--key", keyIn(origin.RTMPURL), "--json", "--data", card, "--rtmp", anyPort))
+		awaitSender(n.process, sender.NoEncoder)
+		return n
+	}
+	owing := func() bool {
+		var status struct{ Archive archive.Status }
+		origin.getJSON("/status", &status)
+		return len(status.Archive.Origin.Owing) > 0
+	}
+	first := send()
+	numberedCamera(t, 0, first.RTMPURL)
+	eventually(t, "the sender to owe something", owing)
+	first.kill()
+	must(t, os.Rename(card, card+"-in-a-pocket"))
+	if code := send().stop(); code != 0 || !owing() {
+		t.Errorf("the second sender exited with %d, and the origin waits for the first: %v", code, owing())
+	}
 }

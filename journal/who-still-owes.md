@@ -10,7 +10,7 @@
 | A later run answers for an earlier one on the same folder, or if it asks about that run's seconds | The first covers a run that was killed with nothing left, and the second a folder that was moved. |
 | A run dates its own words | The origins can then merge their lists without comparing clocks. |
 | A sender is done once its oldest second is from after the end | A camera that runs on always leaves a few seconds without a verdict, so the count alone never reaches zero. A reopening makes the sender owe again. |
-| An `add` that exits is done, even if it failed | Its user has been told. Otherwise each file that was too large would keep the card amber for good. |
+| An `add` that stops early still owes, until one with the same paths has finished | At first any exit counted as done, since its user has been told. But nobody watches a laptop shut down. |
 | The other origin must answer during the closing | Whatever it last said, it may have carried a show since. |
 | A sender that is given up counts as a loss of unknown size | Its last count includes seconds that were archived since, or that the show did not want. |
 

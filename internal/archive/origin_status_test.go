@@ -45,6 +45,8 @@ func TestTheOriginWarnsOfAFileThatTheKeepersRefuse(t *testing.T) {
 	for _, h := range s.keepers {
 		h.peer.SetKeep(pledge)
 	}
+	s.awaitState("owed") // there is room now, and the station has yet to add the file again
+	must(t, s.addAs(t.Context(), credentials, job, ignore))
 	s.awaitState("safe")
 }
 

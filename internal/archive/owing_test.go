@@ -5,13 +5,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/invite"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -40,6 +46,9 @@ func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 	s.awaitState("owed")
 	s.origin.wantOwed(archive.Curation{LastOrigin: true}, `the sender of "east" does not answer`)
 	s.await("it is closed without that sender", func() bool { return s.origin.close(archive.Curation{GiveUp: true}) == nil })
+	restartAll(s.origin)
+	s.awaitAdmin(s.origin)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Left: 9}, 1)
 	if status := s.origin.origin.Status().Origin; status.LossesUnknown != 1 {
 		t.Errorf("the console has %+v", status)
 	}
@@ -90,7 +99,12 @@ func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
 	s.origin.wantOwed(archive.Curation{}, `the station of "east" has yet to deliver`)
 	stop()
 	<-ended
-	s.await("it is closed once the station has stopped", func() bool { return s.closeArchive() == nil })
+	other := job
+	other.Paths, other.MaxUpload, job.MaxUpload = []string{frames(t, map[string][]byte{"notes": noise(10)})}, 0, 0
+	must(t, s.addAs(t.Context(), east, other, ignore))
+	s.origin.wantOwed(archive.Curation{}, "had yet to deliver 1 of its files")
+	must(t, s.addAs(t.Context(), east, job, ignore))
+	s.await("it is closed once the same command has finished", func() bool { return s.closeArchive() == nil })
 }
 
 func TestTheOtherOriginMustSayThatNothingWaitsThere(t *testing.T) {
@@ -123,5 +137,47 @@ func TestTheSecondsOfADeadOriginCanBeGivenUpAndAreCountedAsLost(t *testing.T) {
 	s.await("it is closed", func() bool { return backup.close(archive.Curation{GiveUp: true}) == nil })
 	if status := backup.origin.Status().Origin; status.ChunksLost != 10 || status.ChunksWaiting != 0 {
 		t.Errorf("the console has %+v", status)
+	}
+}
+
+// watch runs a watch of an empty folder. stop ends it as Ctrl+C does.
+func (s *swarm) watch(a station.Credentials, adjust func(*upload.Depositor)) (stop func()) {
+	caller, err := archive.Dial(s.t.Context(), a.Link, a.Key, "")
+	must(s.t, err)
+	depositor := a.Depositor(caller.Remote)
+	depositor.Pause = tick / 3
+	adjust(depositor)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	job, ended := station.AddJob{Telescope: a.Telescope, Paths: []string{s.t.TempDir()}, Receipt: s.t.TempDir() + "/receipt", Watch: true}, make(chan error)
+	go func() { ended <- station.Add(ctx, job, a.Link, depositor, ignore) }()
+	stop = sync.OnceFunc(func() { cancel(); <-ended; caller.Close() })
+	s.t.Cleanup(stop)
+	return stop
+}
+
+func TestAnIdleWatchFollowsATakeover(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, backup := s.authority(), s.addBackup()
+	s.awaitPair(backup)
+	east.Link.Origins = append(east.Link.Origins, invite.AddressOf(backup.addr.AddrPort()))
+	var heard atomic.Int64
+	stop := s.watch(east, func(d *upload.Depositor) {
+		report := d.ReportDebt
+		d.ReportDebt = func(ctx context.Context, word rpc.Debt) error {
+			err := report(ctx, word)
+			if err == nil {
+				heard.Add(1)
+			}
+			return err
+		}
+	})
+	s.await("the first origin has heard it", func() bool { return heard.Load() > 10 })
+	s.origin.stop()
+	s.takeOver(backup)
+	heard.Store(0)
+	s.await("the backup hears it", func() bool { return heard.Load() > 1 })
+	stop()
+	if owing := backup.origin.Status().Origin.Owing; slices.ContainsFunc(owing, func(d registrar.Debtor) bool { return d.Kind == registrar.StationKind }) {
+		t.Errorf("the backup waits for %v", owing)
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 func TestARestoredOriginPublishesOnlyOnceItKnowsWhatWasWithdrawn(t *testing.T) {
 	s := newSwarm(t, 3)
-	s.origin.keepComputerOn()
 	early := s.keepers
 	s.add(map[string][]byte{"public": noise(10), "private": noise(10)})
 	for range 3 {
@@ -54,6 +53,8 @@ func TestARestoredOriginPublishesOnlyOnceItKnowsWhatWasWithdrawn(t *testing.T) {
 	for _, h := range s.keepers[3:] {
 		h.start()
 	}
+	s.await("the origin has read them", func() bool { log, open := s.origin.origin.DecisionLog(); return open && !log.Recovering })
+	s.vouch() // no keeper has stayed on
 	if s.await("it publishes", func() bool { return publish() == nil }); files != 1 {
 		t.Errorf("the edition has %d files", files)
 	}

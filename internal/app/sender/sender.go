@@ -30,6 +30,7 @@ import (
 	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/clock"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
 	"umbra/internal/base/unit"
@@ -77,12 +78,13 @@ func (cfg Config) lacksSource() bool {
 }
 
 type sender struct {
-	cfg     Config
-	now     func() unit.Instant // the tape's clock
-	started unit.Instant
-	health  *health.Set
-	spool   *spool.Spool
-	origins origins
+	cfg      Config
+	now      func() unit.Instant // the tape's clock
+	started  unit.Instant
+	health   *health.Set
+	spool    *spool.Spool
+	origins  origins
+	folderID uint64
 	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
 	unrecorded time.Duration
 }
@@ -106,6 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
+	s.folderID = loadFolderID(disk.Dir(cfg.Data))
 	err = s.run(ctx)
 	held := s.spool.Close()
 	if held.LeftOut > 0 {

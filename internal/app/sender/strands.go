@@ -10,7 +10,6 @@ import (
 
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/socket"
 )
@@ -42,7 +41,7 @@ func (s *sender) openStrand(ctx context.Context, port *socket.Socket, to netip.A
 	st := &strand{quic: conn}
 	keep := context.AfterFunc(ctx, st.hangUp)
 	asked := s.now()
-	err = st.greet(uplink.Hello{Version: uplink.Version, Tape: s.spool.Tape(), Joins: joins, Folder: machine.PathID(s.cfg.Data)}, s.cfg.Key)
+	err = st.greet(uplink.Hello{Version: uplink.Version, Tape: s.spool.Tape(), Joins: joins, Folder: s.folderID}, s.cfg.Key)
 	keep()
 	if err != nil {
 		st.hangUp()

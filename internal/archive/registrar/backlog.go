@@ -28,7 +28,8 @@ type backlog struct {
 	version int             // counts the reports that have changed it
 	scanned catalogue.Heads // no entry up to here has one of its chunks
 
-	saved string // the file's content; only save uses it
+	saving sync.Mutex
+	saved  string // the file's content
 }
 
 type backlogState struct {
@@ -141,8 +142,10 @@ func (b *backlog) load(fsys disk.FS) error {
 	return err
 }
 
-// save writes the file if reports have changed it. Only one task may call it.
+// save writes the file if reports have changed it.
 func (b *backlog) save(fsys disk.FS) {
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	b.mu.Lock()
 	state := b.state
 	b.mu.Unlock()

@@ -3,6 +3,7 @@ package registrar
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -38,10 +39,12 @@ func (d Debtor) String() string {
 	switch {
 	case d.Kind == OriginKind:
 		who = "the other origin"
+	case d.Kind == StationKind && d.Telescope == "":
+		who = "a sender or a station"
 	case d.Kind == StationKind:
 		what = fmt.Sprintf("%d of its files", d.Left)
 	case d.Telescope == "":
-		who = "a sender or a station"
+		who = "the sender with the main stream key"
 	}
 	switch {
 	case !d.Silent:
@@ -54,7 +57,9 @@ func (d Debtor) String() string {
 
 // HearSender takes a sender's word on what it owes. takenUp are the earlier runs whose seconds it has. It never blocks.
 func (r *Registrar) HearSender(word rpc.Debt, takenUp ...uint64) {
-	r.debts.hear(r.Now(), word, takenUp...)
+	if !r.Closed() { // otherwise a sender that returns would hide that it was given up
+		r.debts.hear(r.Now(), word, takenUp...)
+	}
 }
 
 // ExpectSenders says that the show is on air, so that a sender may have recorded more since it was last heard. It never blocks.
@@ -65,10 +70,10 @@ func (r *Registrar) ExpectSenders() {
 // hearStation takes a station's word. Its last is saved at once, since the station will not say it again.
 func (r *Registrar) hearStation(word rpc.Debt) {
 	word.Station = true
-	if word.State != rpc.Settled {
+	if word.State != rpc.Settled && word.State != rpc.Stopped {
 		word.State = rpc.Running
 	}
-	if r.debts.hear(r.Now(), word); word.State == rpc.Settled {
+	if r.debts.hear(r.Now(), word); word.State != rpc.Running {
 		r.debts.save(r.FS)
 	}
 }
@@ -144,22 +149,27 @@ func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 	return list
 }
 
-// giveUp stops waiting for those who may still owe something, and counts what the archive may lack for that.
-// Nobody here knows how many of a sender's seconds the show wanted, so each sender counts as one loss of unknown size.
+// giveUp stops waiting for those who may still owe something. It saves that at once, since the origin may be switched off next.
 func (r *Registrar) giveUp(debtors []Debtor) {
-	if len(debtors) == 0 {
-		return
-	}
-	r.debts.move(rpc.GivenUp, r.mayOwe)
-	r.debts.save(r.FS)
-	unknown := r.stream.feed.CountUnknown(Unknown{})
+	r.debts.move(rpc.GivenUp, func(d debt) bool { return len(debtors) > 0 && r.mayOwe(d) })
 	for _, d := range debtors {
 		if d.Kind == OriginKind {
 			r.backlog.giveUp()
 		}
-		if d.Kind == SenderKind || d.Kind == OriginKind && d.Silent {
-			unknown.Own++
+		if d.Kind == OriginKind && d.Silent {
+			r.debts.merge(never, []rpc.Debt{{Run: math.MaxUint64, State: rpc.GivenUp}}) // it counts as a sender does
 		}
 	}
-	r.stream.feed.CountUnknown(unknown)
+	r.debts.save(r.FS)
+	r.backlog.save(r.FS)
+}
+
+// countGivenUp counts the senders that were given up. Nobody here knows how many of their seconds the show wanted, so each is one loss of unknown size.
+func (r *Registrar) countGivenUp() (count int64) {
+	for _, d := range r.debts.all() {
+		if d.State == rpc.GivenUp && (!d.Station || d.Telescope == "") {
+			count++
+		}
+	}
+	return count
 }

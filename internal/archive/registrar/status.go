@@ -79,7 +79,7 @@ func (r *Registrar) Status() Status {
 	for _, missing := range []rpc.Missing{own, other, gone} {
 		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped
 	}
-	s.LossesUnknown = r.stream.feed.Unknown()
+	s.LossesUnknown = r.stream.feed.Unknown() + r.countGivenUp()
 	if r.tookOverUnheard() {
 		s.LossesUnknown++
 	}

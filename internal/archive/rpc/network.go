@@ -76,7 +76,13 @@ func (n *Network) Origins() (contacts []Contact) {
 func (n *Network) AtOrigin(none error, call func(Contact) error) (err error) {
 	err = none
 	for _, origin := range n.Origins() {
-		if err = call(origin); !errors.Is(err, ErrUnreachable) {
+		switch err = call(origin); {
+		case errors.Is(err, context.Canceled):
+			return err
+		case errors.Is(err, context.DeadlineExceeded): // the caller gave up before a dead origin could count as unreachable
+			n.acting.Store(nil)
+			return err
+		case !errors.Is(err, ErrUnreachable):
 			n.FoundOrigin(origin)
 			return err
 		}

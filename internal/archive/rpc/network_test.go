@@ -66,3 +66,13 @@ func TestAKeeperInTheBuildingIsNoHostBeforeAnybodyComesFromOutside(t *testing.T)
 		t.Error("it counts")
 	}
 }
+
+func TestACallThatRanOutOfTimeIsNoAnswerOfTheOrigin(t *testing.T) {
+	n := NewNetwork(invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "127.0.0.1", Port: 1}, {Host: "127.0.0.1", Port: 2}}})
+	n.Resolve(t.Context(), QUIC{})
+	for _, failure := range []error{nil, context.DeadlineExceeded} {
+		if n.AtOrigin(nil, func(Contact) error { return failure }); n.KnowsOrigin() != (failure == nil) {
+			t.Errorf("after a call that gave %v, it knows the origin: %v", failure, n.KnowsOrigin())
+		}
+	}
+}

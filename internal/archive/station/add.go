@@ -116,6 +116,7 @@ type adder struct {
 	met          map[fileLocation]bool   // the files in troubles that the current scan has seen
 	vanished     []sighting              // files that went before they were archived
 	files, bytes int64
+	scanBegan    time.Time // see noteScan
 	waited       time.Time
 }
 
@@ -174,10 +175,13 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 			s.progress()
 		}
 	})
-	reporter.Go(func() { s.reportDebt(reporting) })
+	debt := s.newDebtReport()
+	s.noteScan(s.env.Now())
+	reporter.Go(func() { debt.run(reporting) })
 	err = s.passes(ctx)
 	stop()
 	reporter.Wait()
+	defer debt.end(ctx, err != nil && !s.Watch)
 	return s.finish(ctx, err)
 }
 
@@ -191,6 +195,7 @@ func (s *adder) passes(ctx context.Context) error {
 		return err
 	}
 	for {
+		s.noteScan(s.env.Now())
 		files, pause := s.timedScan()
 		s.reportGone(files)
 		s.forgetAllBut(files)
@@ -199,6 +204,7 @@ func (s *adder) passes(ctx context.Context) error {
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		endLookout()
 		s.stopAwaiting(files, left)
+		s.noteScan(time.Time{})
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
 			endLookout := s.lookOut(ctx, files, pause)

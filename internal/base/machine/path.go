@@ -3,14 +3,11 @@ package machine
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"path/filepath"
+	"strings"
 )
 
-// PathID names a path on this computer, and gives away neither of them.
-func PathID(path string) uint64 {
-	if full, err := filepath.Abs(path); err == nil {
-		path = full
-	}
-	sum := sha256.Sum256([]byte(Given() + "\x00" + ID() + "\x00" + path))
+// PathID names some absolute paths on this computer, and gives away neither them nor the computer.
+func PathID(paths ...string) uint64 {
+	sum := sha256.Sum256([]byte(strings.Join(append([]string{Given(), ID()}, paths...), "\x00")))
 	return binary.BigEndian.Uint64(sum[:])
 }

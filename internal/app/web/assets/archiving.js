@@ -49,7 +49,7 @@ function showRisks(origin) {
 function debtorLine({ kind, telescope, left, silent }) {
   const amount = `${plural(left, kind === "station" ? "file" : "second")} left`;
   return make("li", {},
-    make("span", {}, kind === "origin" ? "The other origin" : telescope ? `The ${kind} of ${telescope}` : "A sender or a station"),
+    make("span", {}, kind === "origin" ? "The other origin" : telescope ? `The ${kind} of ${telescope}` : kind === "sender" ? "The sender" : "A sender or a station"),
     make("strong", { "data-tone": "degraded" }, silent ? (left ? `silent, had ${amount}` : "silent") : amount));
 }
 
