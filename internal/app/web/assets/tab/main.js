@@ -137,14 +137,17 @@ function isStarved({ state, counters: { chunks } }) {
   return performance.now() - fed.atMs > STARVED_MS;
 }
 
-/** What the gateway has shown since this page was left without the stream. @type {{ moving?: boolean } | undefined} */
+/** What the gateway has shown since this page was left without the stream. @type {{ atMs: number, moving?: boolean } | undefined} */
 let probe;
 
-/** A page that has played is usually cut off because the origin is away, and the gateway then has nothing more. */
-function gatewayHasMore() {
-  if (!probe || probe.moving === false) {
-    /** @type {{ moving?: boolean }} */
-    const asked = probe = {};
+/**
+ * A page that has played is usually cut off because the origin is away, and the gateway then has nothing more.
+ * @param {number} everyS the least time between two looks
+ */
+function gatewayHasMore(everyS = 0) {
+  if (!probe || probe.moving === false && performance.now() - probe.atMs >= everyS * 1000) {
+    /** @type {{ atMs: number, moving?: boolean }} */
+    const asked = probe = { atMs: performance.now() };
     isMoving(broadcast.gateway ?? "").then((moving) => (asked.moving = moving));
   }
   return probe.moving;
@@ -161,7 +164,8 @@ function follow(status) {
   const smallComes = status.showing?.picture === "small" && ["live", "source-idle"].includes(status.state);
   const unheard = status.unanswered_s > UNANSWERED_S && !status.parent && !smallComes;
   // After an end the origin is usually off. Only a gateway that gets new video shows that the show has been reopened.
-  const cutOff = unheard && (status.state !== "ended" || Boolean(broadcast.gateway && gatewayHasMore()));
+  // Many pages stay open then, so each looks ever more rarely.
+  const cutOff = unheard && (status.state !== "ended" || Boolean(broadcast.gateway && gatewayHasMore(status.unanswered_s / 4)));
   explain(cutOff);
   const starved = isStarved(status);
   const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
