@@ -193,6 +193,7 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 			if isWget(r) {
 				c.as = client.ForWget(c.as)
 			}
+			s.transfers.noteListed(r, r.URL.Path+c.as, c.Item)
 			if !yield(child{c.as, headOf(c.Item)}) {
 				return
 			}

@@ -14,6 +14,7 @@ import (
 )
 
 // wget and rclone do not say which version of a name they have a part of. So a peer remembers which it last began to give them.
+// rclone fetches the parts of a large file in any order, but lists the file before each try. So for rclone a listing counts as a beginning.
 
 // maxTransfers take about 10 MB.
 const maxTransfers = 1 << 16
@@ -39,33 +40,42 @@ type transfers struct {
 	latest map[uint64]transfer
 }
 
-func transferKey(r *http.Request) uint64 {
+func transferKey(r *http.Request, path string) uint64 {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return maphash.Comparable(linkedSeed, [3]string{host, r.UserAgent(), r.URL.Path})
+	return maphash.Comparable(linkedSeed, [3]string{host, r.UserAgent(), path})
 }
 
 // of returns the client's latest transfer of the request's name, and reports whether that was of the item.
 func (ts *transfers) of(r *http.Request, item catalogue.Item) (transfer, bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t := ts.latest[transferKey(r)]
+	t := ts.latest[transferKey(r, r.URL.Path)]
 	return t, t.hash == item.Hash
 }
 
-// serve calls send, unless a mirroring tool asks for the rest of a file that it may have begun in another version.
+// serve calls send, unless a mirroring tool asks for a part of a file whose other parts it may have from another version.
 func (ts *transfers) serve(r *http.Request, item catalogue.Item, send func() error) error {
 	switch _, same := ts.of(r, item); {
-	case r.Method != http.MethodGet || !isWget(r) && !isRclone(r):
-	case firstByte(r.Header.Get("Range"), math.MaxInt64) == 0:
-		defer ts.begin(r, item)()
+	case !isWget(r) && !isRclone(r):
+	case r.Method != http.MethodGet:
+		ts.noteListed(r, r.URL.Path, item)
+	case r.Header.Get("Range") == "" || isWget(r) && firstByte(r.Header.Get("Range"), math.MaxInt64) == 0:
+		defer ts.begin(r, r.URL.Path, item)()
 	case item.ReplacedAt != 0 && !same && r.Header.Get("If-Range") == "":
 		return errMayBeOtherVersion
 	}
 	return send()
 }
 
-func (ts *transfers) begin(r *http.Request, item catalogue.Item) (end func()) {
-	key, t := transferKey(r), transfer{hash: item.Hash, began: time.Now()}
+// noteListed lets rclone fetch any part of the version that it is being told of.
+func (ts *transfers) noteListed(r *http.Request, path string, item catalogue.Item) {
+	if isRclone(r) && item.ReplacedAt != 0 {
+		ts.begin(r, path, item)()
+	}
+}
+
+func (ts *transfers) begin(r *http.Request, path string, item catalogue.Item) (end func()) {
+	key, t := transferKey(r, path), transfer{hash: item.Hash, began: time.Now()}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.latest == nil || len(ts.latest) == maxTransfers {

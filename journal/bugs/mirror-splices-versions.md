@@ -10,4 +10,4 @@
 
 **Test.** TestAMirrorIsNotGivenTheRestOfAnotherVersion
 
-**Cost.** After a peer's restart, a corrected file is fetched from its start. A download in several streams may need rclone's second try.
+**Cost.** After a peer's restart, a corrected file is fetched from its start. It also [broke downloads in several streams](rclone-streams-refused.md).
