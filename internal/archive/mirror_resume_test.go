@@ -37,6 +37,33 @@ func TestAMirrorIsNotGivenTheRestOfAnotherVersion(t *testing.T) {
 	}
 }
 
+func TestRcloneGetsAnyPartOfTheVersionThatItHasListed(t *testing.T) {
+	s := newSwarm(t, 3)
+	page := s.origin.origin.Handler()
+	part := func(ranges string) int {
+		return s.askAsRclone(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set("Range", ranges)
+			page.ServeHTTP(w, r)
+		}), http.MethodGet, "/archive/files/"+frame).Code
+	}
+	s.addFrame(1000)
+	for _, look := range [][2]string{{"PROPFIND", frameFolder}, {"PROPFIND", "/archive/files/" + frame}, {"HEAD", "/archive/files/" + frame}} {
+		s.addFrame(1000)
+		s.await("a part of the correction is refused", func() bool { return part("bytes=500-999") == http.StatusConflict })
+		s.await("the correction is listed", func() bool { return s.askAsRclone(page, look[0], look[1]).Code < http.StatusMultipleChoices })
+		for _, ranges := range []string{"bytes=500-999", "bytes=0-499"} {
+			if status := part(ranges); status != http.StatusPartialContent {
+				t.Errorf("after %v, %s gives %d", look, ranges, status)
+			}
+		}
+	}
+	s.addFrame(1000)
+	s.await("a part of the correction is refused", func() bool { return part("bytes=500-999") == http.StatusConflict })
+	if status := part("bytes=0-499"); status != http.StatusConflict {
+		t.Errorf("the first part of a version that it has not listed gives %d", status)
+	}
+}
+
 // hangsUp is a client that goes at the first byte of its answer.
 type hangsUp struct {
 	http.ResponseWriter
@@ -117,4 +144,54 @@ func TestAWithdrawnFileMakesWayForAFolderOfItsName(t *testing.T) {
 	(&client.Download{Fetcher: reader.Fetcher, Root: root, Withdrawn: found.Withdrawn, Done: func(catalogue.Item, string, error) {}}).Run(t.Context(), found.Items)
 	sameFile(t, filepath.Join(dir, "east/night/x/y"), inside)
 	sameFile(t, filepath.Join(dir, fmt.Sprintf("east/night/x.~%x~", found.Withdrawn[0].Hash[:4])), file)
+}
+
+// noPeers is an archive whose peers are all off.
+type noPeers struct{}
+
+func (noPeers) Search(context.Context, catalogue.Filter, func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	return catalogue.Coverage{}, client.ErrUnavailable
+}
+
+func TestAReceiptsFileKeepsItsTimeUnlessTheListShowsThatItIsACorrection(t *testing.T) {
+	s := newSwarm(t, 3)
+	reader, contents := s.reader(), [][]byte{noise(10), noise(10), noise(10)}
+	var entries []*catalogue.Entry
+	for _, content := range contents {
+		s.add(map[string][]byte{"flat": content})
+		entries = append(entries, s.listedFiles()[0].Entry)
+	}
+	expect := func(when string, index client.Searcher, later ...bool) {
+		for i, e := range entries {
+			items := e.Items()
+			if client.DateAsListed(t.Context(), index, items); items[0].FileDate() > items[0].Time != later[i] {
+				t.Errorf("%s, version %d is dated %v after its own time", when, i+1, time.Duration(items[0].FileDate()-items[0].Time))
+			}
+		}
+	}
+	expect("with no list", noPeers{}, false, false, false)
+	expect("with the list", reader, false, true, true)
+	s.withdrawBytes(contents[0])
+	s.withdrawBytes(contents[1])
+	expect("after two withdrawals", reader, false, true, true)
+}
+
+func TestGetDoesNotAdviseAReplacementThatItWouldRefuse(t *testing.T) {
+	s := newSwarm(t, 3)
+	dir := t.TempDir()
+	s.add(map[string][]byte{"flat": noise(10)})
+	s.getInto(dir, s.link)
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	items := s.listedFiles()
+	must(t, root.WriteFile(items[0].Path(), noise(10), 0o666))
+	for _, refusal := range []error{nil, client.ErrNotCurrent} {
+		var said string
+		(&client.Download{Fetcher: s.reader().Fetcher, Root: root, CheckReplace: func(catalogue.Item) error { return refusal },
+			Done: func(_ catalogue.Item, _ string, err error) { said = fmt.Sprint(err) }}).Run(t.Context(), items)
+		if !strings.Contains(said, "move it away") || strings.Contains(said, "--replace") != (refusal == nil) {
+			t.Errorf("where the check gives %v, get says: %s", refusal, said)
+		}
+	}
 }

@@ -12,4 +12,4 @@
 
 **Test.** TestAFetchedFileHasTheDateThatMirrorsGoBy
 
-**Cost.** `get` with a receipt or an edition makes one more search, for up to 5 s. A corrected file's date is no longer its frame's time.
+**Cost.** `get` with a receipt or an edition makes one more search, for up to 5 s. That limit and the fallback [were later removed](get-redates-good-files.md). A corrected file's date is no longer its frame's time.

@@ -338,14 +338,13 @@ func (d *Download) settled(t target) bool {
 
 // mayReplace returns the reason, if any, to keep a file that has a target's name and other bytes.
 func (d *Download) mayReplace(t target) error {
+	if d.CheckReplace != nil {
+		if reason := d.CheckReplace(t.Item); reason != nil {
+			return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
+		}
+	}
 	if !d.Replace {
 		return fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
-	}
-	if d.CheckReplace == nil {
-		return nil
-	}
-	if reason := d.CheckReplace(t.Item); reason != nil {
-		return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
 	}
 	return nil
 }

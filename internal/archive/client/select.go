@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
-	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
@@ -100,19 +99,27 @@ func MarkReplaced(ctx context.Context, index Searcher, filter catalogue.Filter, 
 	}
 }
 
-// datesTimeout is how long DateAsListed waits for the list.
-const datesTimeout = 5 * time.Second
-
-// DateAsListed gives the files of a receipt or an edition the ReplacedAt that the archive's list has. One that is
-// not listed as the newest may be a correction all the same, so it is dated by when it was added.
+// DateAsListed gives the files of a receipt or an edition the ReplacedAt that the archive's list has. A correction that has
+// itself been replaced or withdrawn is dated by when it was added. A file that the list does not show to be a correction keeps its date.
 func DateAsListed(ctx context.Context, index Searcher, items []catalogue.Item) {
-	ctx, cancel := task.WithTimeout(ctx, datesTimeout)
-	defer cancel()
-	listed := listedVersions(ctx, index, items)
+	shown, byPath := map[version]catalogue.Item{}, map[string][]catalogue.Item{}
+	for _, names := range otherVersions(catalogue.Filter{}, items) {
+		found, err := Select(ctx, index, names, nil)
+		for _, v := range found.Items {
+			shown[versionOf(v)] = v
+		}
+		for _, v := range slices.Concat(found.Items, found.Withdrawn) {
+			byPath[v.Path()] = append(byPath[v.Path()], v)
+		}
+		if err != nil && !errors.Is(err, ErrMayBeShort) {
+			break // nobody answers, so each further search would only wait as long again
+		}
+	}
 	for i, it := range items {
-		if v, found := listed[versionOf(it)]; found && v.Standing != catalogue.Older {
+		isEarlier := func(v catalogue.Item) bool { return v.Hash != it.Hash && v.Entry.Added < it.Entry.Added }
+		if v, found := shown[versionOf(it)]; found && v.Standing != catalogue.Older {
 			items[i].ReplacedAt = v.ReplacedAt
-		} else if !it.IsChunk() {
+		} else if slices.ContainsFunc(byPath[it.Path()], isEarlier) {
 			items[i].ReplacedAt = max(it.FileDate(), it.Entry.Added)
 		}
 	}
