@@ -33,12 +33,11 @@ func spareAmong(listed, show []catalogue.Item) map[uint64]bool {
 
 // gaps leaves out those at which senders' own numbers or dates show that no second is missing. The chunks are in the file's order.
 func (n numbering) gaps(written []chain.Place) (gaps []gap) {
-	// A sender's chunk also counts as joined to the file's ends.
+	// The first and the last chunk count as joined to the file's ends.
 	type joins struct{ before, after bool }
 	joined := map[uint64]joins{}
 	for i, at := range written {
-		isSent := !at.Sent().IsZero()
-		joined[at.Seq] = joins{isSent && (i == 0 || n.isNextSecond(written[i-1], at)), isSent && (i == len(written)-1 || n.isNextSecond(at, written[i+1]))}
+		joined[at.Seq] = joins{i == 0 || n.isNextSecond(written[i-1], at), i == len(written)-1 || n.isNextSecond(at, written[i+1])}
 	}
 	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
 	beginsLate := len(written) > 0 && written[0].SentLate() && written[0].Seq != numbers[0]
@@ -49,7 +48,9 @@ func (n numbering) gaps(written []chain.Place) (gaps []gap) {
 		for n.spare[from] {
 			from++
 		}
-		if seq > from && !(joined[last].after && joined[seq].before) {
+		// If runs are ordered by time, the numbers from the file's last chunk to its first are the break between them.
+		wraps := len(written) > 0 && last == written[len(written)-1].Seq && seq == written[0].Seq && written[0].Sent().IsZero()
+		if seq > from && (wraps || !joined[last].after || !joined[seq].before) {
 			gaps = append(gaps, gap{from, seq - 1})
 		}
 		last = seq
@@ -60,10 +61,10 @@ func (n numbering) gaps(written []chain.Place) (gaps []gap) {
 // longestStep is the most by which one telescope's chunk can begin after another's with no room for a second between them.
 const longestStep = 1500 * time.Millisecond
 
-// isNextSecond goes by the dates where one sender's seconds follow another's.
+// isNextSecond goes by the dates where one sender's seconds follow another's, and where a late second lies beside a plain encoder's.
 func (n numbering) isNextSecond(last, next chain.Place) bool {
 	from, to := last.Sent(), next.Sent()
-	if from.IsZero() || to.IsZero() || from.Tape == to.Tape {
+	if from.Tape == to.Tape || (from.IsZero() || to.IsZero()) && !last.SentLate() && !next.SentLate() {
 		return to.Follows(from)
 	}
 	ahead, compared := n.clocks.Ahead(next, last.Clock())

@@ -44,3 +44,25 @@ func TestExportReportsAGapBetweenTwoTelescopesOnlyIfTimeIsMissing(t *testing.T) 
 		}
 	}
 }
+
+func TestLateNumbersMakeNoGapBesideAPlainEncodersChunks(t *testing.T) {
+	plain := func(seq uint64, second time.Duration) chain.Place {
+		return chain.Place{Moment: chunk.Moment{Seq: seq, Time: unit.Instant(second * time.Second)}}
+	}
+	late := plain(100, 2)
+	late.Link = chain.Record{Late: true, Tape: chain.TapeFor(100, sent.ID{Tape: 9, Number: 7}, 0)}.Link()
+	for name, c := range map[string]struct {
+		written []chain.Place
+		want    []gap
+	}{
+		"displaced":                {[]chain.Place{plain(1, 1), plain(2, 2)}, nil},
+		"displaced, beside a hole": {[]chain.Place{plain(1, 1), plain(2, 2), plain(4, 4)}, []gap{{3, 3}}},
+		"filling a hole":           {[]chain.Place{plain(1, 1), late, plain(3, 3)}, nil},
+		"filling a part of a hole": {[]chain.Place{plain(1, 1), late, plain(4, 4)}, []gap{{2, 3}}},
+	} {
+		n := numbering{first: 1, last: 100, spare: map[uint64]bool{100: !slices.Contains(c.written, late)}, clocks: chain.Clocks{}}
+		if got := n.gaps(c.written); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the gaps are %v", name, got)
+		}
+	}
+}
