@@ -62,9 +62,8 @@ func newArchiveExport() *cobra.Command {
 				} else if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
-				p.doubts.Kept, _, _ = want.cut(p.doubts.Kept)
-				p.doubts.LeftOut, _, _ = want.cut(p.doubts.LeftOut)
-				doubt := p.reportNotes(append(part.Notes, p.doubts.Notes()...), orderChosen)
+				doubts := want.doubtsAbout(part.Show, whole, p.doubts)
+				doubt := p.reportNotes(append(part.Notes, doubts.Notes()...), orderChosen)
 				return cmp.Or(p.export(out, numbers, part.Continues), doubt)
 			})
 		},

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/stream/chunk"
 )
 
@@ -51,11 +52,15 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 	}
 	head, tail := inside[0], inside[len(inside)-1]
 	first, last = head.Seq, tail.Seq
+	earliest, latest := head.Time, tail.Time // a late chunk can have the highest number, and lie in the middle
+	for _, it := range inside {
+		earliest, latest = min(earliest, it.Time), max(latest, it.Time)
+	}
 	for _, it := range show {
 		if it.Seq < head.Seq {
-			first = max(it.Seq+1, s.first, head.Seq-min(head.Seq, uint64((head.Time-s.from)/second)))
+			first = max(it.Seq+1, s.first, head.Seq-min(head.Seq, uint64((earliest-s.from)/second)))
 		} else if it.Seq > tail.Seq {
-			return inside, first, min(it.Seq-1, s.last, tail.Seq+uint64((s.to-tail.Time)/second))
+			return inside, first, min(it.Seq-1, s.last, tail.Seq+uint64((s.to-latest)/second))
 		}
 	}
 	return inside, first, last
@@ -96,6 +101,21 @@ func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, 
 		}
 	}
 	return catalogue.Order(inside), first, last
+}
+
+// doubtsAbout returns the doubts that concern an export of the span. The file can have chunks from before the span, since it begins at a keyframe.
+func (s chunkSpan) doubtsAbout(file, show []catalogue.Item, all client.Doubts) client.Doubts {
+	inside, _, _ := s.cutWithLate(catalogue.Order(slices.Concat(show, all.LeftOut)))
+	return client.Doubts{Kept: alsoIn(file, all.Kept), LeftOut: alsoIn(inside, all.LeftOut)}
+}
+
+// alsoIn returns those of the chunks that the list has too.
+func alsoIn(list, chunks []catalogue.Item) []catalogue.Item {
+	listed := map[string]bool{}
+	for _, it := range list {
+		listed[it.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(chunks), func(it catalogue.Item) bool { return !listed[it.Name] })
 }
 
 // placeOf returns the place of the chunk with a number, or zero.

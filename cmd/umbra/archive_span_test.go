@@ -3,10 +3,12 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
@@ -70,6 +72,62 @@ func TestASpanThatEndsAtALateChunkHasTheLiveOnesToo(t *testing.T) {
 		}
 		if gaps := (numbering{first: first, last: last}).gaps(written); got != want || gaps != nil {
 			t.Errorf("the span %v has the seconds %q, and the gaps %v", ends, got, gaps)
+		}
+	}
+}
+
+// sentSecond is a chunk of one sender, which has a keyframe every fourth second.
+func sentSecond(seq uint64, second uint32, late bool) catalogue.Item {
+	file := &catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: int64(second) * int64(time.Second)}
+	if file.Facts.Start = catalogue.NoKeyframe; second%4 == 1 {
+		file.Facts.Start = catalogue.Keyframe
+	}
+	file.Facts.Link = chain.Record{Late: late, Tape: chain.TapeFor(seq, sent.ID{Tape: 7, Number: second}, 0)}.Link()
+	return catalogue.Item{File: file, Entry: &catalogue.Entry{Telescope: catalogue.Stream}}
+}
+
+func TestASpanOfTimeDoesNotReachBeyondALateChunkInItsMiddle(t *testing.T) {
+	late := chunk.Number(3, 1)
+	show := []catalogue.Item{
+		sentSecond(1, 1, false), sentSecond(2, 3, false), sentSecond(3, 4, false), sentSecond(4, 6, false),
+		sentSecond(late, 2, true), sentSecond(late+2, 5, true), // the origin skips a number between two drops
+	}
+	if inside, first, last := (chunkSpan{last: math.MaxUint64, to: int64(4 * time.Second)}).cutWithLate(show); len(inside) != 4 || first != 1 || last != late {
+		t.Errorf("the span has %d chunks, from %d to %d", len(inside), first, last)
+	}
+}
+
+func TestAnExportNamesEachOfItsChunksThatMayBeFromOffAir(t *testing.T) {
+	late := chunk.Number(3, 1)
+	chunks := []catalogue.Item{sentSecond(1, 1, false), sentSecond(2, 2, false), sentSecond(3, 4, false), sentSecond(4, 5, false), sentSecond(late, 3, true)}
+	for name, c := range map[string]struct {
+		from, to, doubted uint64
+		kind              chain.Kind
+		named             bool
+	}{
+		"the keyframe before the span":     {2, 3, 1, chain.MaybeOffAir, true},
+		"a late chunk between live ones":   {2, 3, late, chain.MaybeOffAir, true},
+		"a live chunk after a late one":    {late, math.MaxUint64, 4, chain.MaybeOffAir, true},
+		"a late chunk that is left out":    {2, 3, late, chain.MaybeOnAir, true},
+		"a chunk before the keyframe":      {4, 4, 3, chain.MaybeOffAir, false},
+		"a chunk left out before the span": {4, 4, late, chain.MaybeOnAir, false},
+	} {
+		isDoubted := func(it catalogue.Item) bool { return it.Seq == c.doubted }
+		doubted := []catalogue.Item{chunks[slices.IndexFunc(chunks, isDoubted)]}
+		show, doubts := chunks, client.Doubts{Kept: doubted}
+		if c.kind == chain.MaybeOnAir {
+			show, doubts = slices.DeleteFunc(slices.Clone(chunks), isDoubted), client.Doubts{LeftOut: doubted}
+		}
+		span := chunkSpan{first: c.from, last: c.to, to: math.MaxInt64}
+		inside, _, _ := span.cutWithLate(show)
+		part := chain.PartOf(inside, chain.Options{Clocks: chain.ClocksOf(show)})
+		part.BeginAtKeyframe(show)
+		var want []chain.Note
+		if c.named {
+			want = []chain.Note{{Kind: c.kind, From: c.doubted, To: c.doubted}}
+		}
+		if got := span.doubtsAbout(part.Show, show, doubts).Notes(); !slices.Equal(got, want) {
+			t.Errorf("%s: the notes are %v", name, got)
 		}
 	}
 }
