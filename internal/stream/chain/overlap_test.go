@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/lab/knownbug"
 )
 
 // cutAt returns a run's chunks, which begin and end at the given pictures. There are ten a second, and Opening is a picture's number.
@@ -122,5 +124,34 @@ func TestALateSecondThatFollowsAShortChunkIsJudgedAtTheWholeOne(t *testing.T) {
 	}
 	if show, _ := Show(slices.Concat(whole, short, late)); !slices.Equal(show, whole) {
 		t.Errorf("the show has %d chunks", len(show))
+	}
+}
+
+func TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared(t *testing.T) {
+	for name, c := range map[string]struct {
+		later time.Duration
+		read  Reader
+	}{
+		"dated far apart": {6 * time.Second, readCut},
+		"out of reach":    {0, func(Place) []uint32 { return nil }},
+	} {
+		places := cutAt(1, false, 0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110)
+		for _, p := range cutAt(2, false, 15, 25, 35, 45, 55, 65, 75, 85, 95, 105, 115) {
+			p.Time = p.Time.Add(c.later)
+			places = append(places, p)
+		}
+		show, notes := ShowWith(places, c.read)
+		var pictures []uint32
+		for _, p := range show {
+			pictures = append(pictures, readCut(p)...)
+		}
+		if distinct := slices.Compact(slices.Sorted(slices.Values(pictures))); len(distinct) != 115 {
+			t.Fatalf("%s: the show has %d of 115 pictures", name, len(distinct))
+		}
+		var seen error
+		if len(pictures) > 115+10 { // a player trims the one chunk in which the runs overlap
+			seen = fmt.Errorf("%s: the show has %d pictures for 115, with %v", name, len(pictures), notes)
+		}
+		knownbug.Open(t, "If two origins cut one stream at different pictures, and their dates differ by over three chunks or those chunks cannot be fetched, the replay has those seconds twice.", seen)
 	}
 }

@@ -1,0 +1,84 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/lab/knownbug"
+)
+
+// awaitRcloneList waits until the list of a folder has a file with that name.
+func (s *swarm) awaitRcloneList(page http.Handler, folder, name string) {
+	s.await("rclone is given "+folder+name, func() bool {
+		reply := s.askAsRclone(page, "PROPFIND", folder)
+		return reply.Code == http.StatusMultiStatus && strings.Contains(reply.Body.String(), name)
+	})
+}
+
+// syncDeletesFrame returns an error if rclone is given a list of the folder that lacks the frame.
+func (s *swarm) syncDeletesFrame(page http.Handler, folder string) error {
+	if reply := s.askAsRclone(page, "PROPFIND", folder); reply.Code == http.StatusMultiStatus && !strings.Contains(reply.Body.String(), "frame.fits") {
+		return errors.New("the list lacks the frame that the mirror has")
+	}
+	return nil
+}
+
+func TestASyncIsNotGivenTheListOfAnotherBroadcastThatHasFiles(t *testing.T) {
+	first, other := newSwarm(t, 3), newSwarmAlone(t, 3)
+	first.addFrame(10)
+	first.awaitRcloneList(first.origin.origin.Handler(), frameFolder, "frame.fits")
+	other.add(map[string][]byte{"flat": noise(10)})
+	page := other.origin.origin.Handler()
+	other.awaitRcloneList(page, "/archive/of/"+other.link.ID()+"/east/night/", "flat")
+	knownbug.Open(t, "A sync from an address that names no broadcast deletes the mirror's files once the peer has another broadcast with a file.", other.syncDeletesFrame(page, frameFolder))
+}
+
+func TestASyncIsNotGivenAnOldListByTheFolderForCopies(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.add(map[string][]byte{"flat": noise(10)}) }).to)
+	for _, k := range s.keepers[:3] {
+		k.stop()
+		s.addKeeper(nil)
+	}
+	s.addFrame(10)
+	s.awaitRcloneList(s.origin.origin.Handler(), frameFolder, "frame.fits")
+	s.origin.stop()
+	for _, k := range s.keepers[3:] {
+		k.stop()
+	}
+	for _, k := range s.keepers[:3] {
+		k.start()
+	}
+	const folder = "/archive/copy/east/night/"
+	page := s.keepers[0].peer.Handler()
+	s.awaitRcloneList(page, folder, "flat")
+	knownbug.Open(t, "A sync from the folder for copies deletes later files from the mirror while the keepers that have them are off.", s.syncDeletesFrame(page, folder))
+}
+
+func TestWgetMendsItsShortFileAfterThePeerHasRestarted(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.stop()
+	keeper := s.keepers[0]
+	s.await("the file is served", func() bool { return s.askAsWget(keeper.peer.Handler(), "Range", "") == http.StatusOK })
+	s.askAsWget(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		keeper.peer.Handler().ServeHTTP(hangsUp{w, cancel}, r.WithContext(ctx))
+	}), "Range", "")
+	brokeOff := time.Now().UTC().Format(http.TimeFormat)
+	keeper.stop()
+	keeper.start()
+	page := keeper.peer.Handler()
+	s.await("the file is served again", func() bool { return s.request(page, "/archive/files/"+frame).Code == http.StatusOK })
+	var seen error
+	if status := s.askAsWget(page, "If-Modified-Since", brokeOff); status == http.StatusServiceUnavailable {
+		seen = errors.New("wget is refused the file that others get")
+	} else if status != http.StatusOK {
+		t.Fatalf("wget gets %d", status)
+	}
+	knownbug.Open(t, "While the list is not current, wget cannot mend a file that it left short before the peer restarted.", seen)
+}
