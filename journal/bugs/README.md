@@ -22,6 +22,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
 - [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)
 - [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)
+- [On a busy computer, a chunk that ffmpeg had encoded counted as a failure](small-output-read-late.md)
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)

@@ -3,7 +3,9 @@ package small
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"slices"
 	"strings"
@@ -51,7 +53,7 @@ func (f ffmpeg) encode(ctx context.Context, s second) (media.Content, error) {
 	child.DieWithParent(cmd)
 	var log bytes.Buffer
 	cmd.Stdin, cmd.Stderr, cmd.WaitDelay = bytes.NewReader(input), &log, exitTime
-	file, err := cmd.Output()
+	file, err := outputOf(ctx, cmd)
 	if err != nil {
 		return media.Content{}, fmt.Errorf("ffmpeg failed: %w %.200s", err, bytes.TrimSpace(log.Bytes()))
 	}
@@ -60,6 +62,23 @@ func (f ffmpeg) encode(ctx context.Context, s second) (media.Content, error) {
 		return media.Content{}, fmt.Errorf("ffmpeg's output cannot be read: %w", err)
 	}
 	return retimed(made, s, sound)
+}
+
+// outputOf is cmd.Output, but it reads for as long as ctx lasts. Output gives up exitTime after the exit, even after a success.
+func outputOf(ctx context.Context, cmd *exec.Cmd) ([]byte, error) {
+	pipe, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { pipe.Close() })()
+	output, readErr := io.ReadAll(pipe)
+	if err := cmd.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return nil, err
+	}
+	return output, readErr
 }
 
 // soundRun is the AAC frames that ffmpeg is given. Each overlaps its neighbours, so a chunk's last few

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -102,4 +104,13 @@ func TestTheSmallPictureMovesBetweenRareKeyframes(t *testing.T) {
 		t.Fatal(last.Why)
 	}
 	knownbug.Open(t, "With keyframes over 30 s apart, the small picture stands still from 30 s after each.", last.Why)
+}
+
+// On a busy computer, ffmpeg has exited long before its output has been read.
+func TestOutputThatIsReadAfterFFmpegHasExitedCounts(t *testing.T) {
+	full, program := show(t, 1, 5, "-an"), filepath.Join(t.TempDir(), "ffmpeg")
+	if err := os.WriteFile(program, []byte("#!/bin/sh\nffmpeg \"$@\" >\"$0.out\"\n(sleep 0.5; cat \"$0.out\") &\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	wantMethods(t, shrink(t, program, testRate, full), Encoded)
 }
