@@ -21,6 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The replay did not say that seconds might be from off air](replay-silent-about-doubtful-seconds.md)
 - [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
 - [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)
+- [Lines for copies of one server could outgrow the list's bound](servers-list-outgrows-bound.md)
 - [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)
 - [On a busy computer, a chunk that ffmpeg had encoded counted as a failure](small-output-read-late.md)
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)

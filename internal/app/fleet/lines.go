@@ -12,12 +12,17 @@ func (l *List) lineOf(s Server) *entry {
 		return e
 	}
 	var found *entry
+	var withKey []*entry
 	for _, e := range l.entries {
+		if e.Key == s.Key {
+			withKey = append(withKey, e)
+		}
+	}
+	for _, e := range withKey {
 		switch {
-		case e.Key != s.Key:
 		case e.Run == s.Run || e.earlierRun == s.Run:
 			return e
-		case e.Addr == s.Addr, found == nil && e.State.Gone() && e.Name == s.Name:
+		case e.Addr == s.Addr, found == nil && e.State.Gone() && (e.Name == s.Name || len(withKey) == 1):
 			found = e
 		}
 	}

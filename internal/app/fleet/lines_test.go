@@ -1,6 +1,9 @@
 package fleet
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // startCopy starts a server that has another's key.
 func (w *world) startCopy(of *server, name, addr string) *server {
@@ -61,4 +64,26 @@ func TestAServerThatIsReplacedBeforeItIsMissedHasOneLine(t *testing.T) {
 		w.run(goneAfter)
 		w.wantList("own a silent, own a up") // it replaces only one of the two
 	})
+}
+
+func TestAServerThatComesBackWithANewNameAndAddressKeepsItsLine(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a", "198.51.100.1:7400", pass)
+		w.run(2)
+		w.kill(a)
+		w.run(30)
+		w.startCopy(a, "b", "198.51.100.2:7400")
+		w.run(goneAfter)
+		w.wantList("own b up")
+	})
+}
+
+func TestCopiesOfOneServerKeepToTheListsBound(t *testing.T) {
+	list := NewList()
+	for i := range 2 * maxPerNetwork {
+		list.place(&entry{Server: Server{Key: "one", Copy: fmt.Sprint(i), State: Stopped}})
+	}
+	if got := len(list.Servers()); got != maxPerNetwork {
+		t.Errorf("it has %d lines", got)
+	}
 }

@@ -178,7 +178,7 @@ func (l *List) Servers() []Server {
 	}
 	l.mu.Unlock()
 	slices.SortFunc(servers, func(a, b Server) int {
-		return cmp.Or(trueFirst(a.Own, b.Own), trueFirst(a.State.Gone(), b.State.Gone()), compareNames(a.Label(), b.Label()), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(trueFirst(a.Own, b.Own), trueFirst(a.State.Gone(), b.State.Gone()), compareNames(a.Label(), b.Label()), cmp.Compare(a.Line(), b.Line()))
 	})
 	return servers
 }

@@ -59,7 +59,7 @@ func (l *List) place(e *entry) {
 		l.crowdedUntil = l.looks + recently
 	}
 	if weakest.State.Gone() || size(weakest) > size(e)+1 {
-		delete(l.entries, weakest.Key)
+		delete(l.entries, weakest.Line())
 		l.entries[e.Line()] = e
 	}
 }
