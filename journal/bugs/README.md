@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
+- [`also_from` lacked a parent that had just closed the connection](lost-parent-not-named.md)
 - [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)
 - [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)
 - [The replay did not say that seconds might be from off air](replay-silent-about-doubtful-seconds.md)

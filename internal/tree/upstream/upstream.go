@@ -279,6 +279,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 	u.standby.release(l)
 	u.assistant.release(l)
 	if u.parent.link == l {
+		u.parent.others.heard(l.HeardAt, l.Peer.ID)
 		u.parent.link = nil
 		u.monitor.parentLost(now)
 	}
