@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
+	"umbra/lab/knownbug"
 )
 
 // expectWithin fails if the host sends more than the limit in any second of the next five. step runs every 10 ms.
@@ -83,4 +86,45 @@ func TestAnOriginsArchiveMakesWayForItsAnswers(t *testing.T) {
 	if least := origin.config.Upload.Bytes(250 * step); archived < least {
 		t.Errorf("the archive sent %d bytes, which is under half of the upload", archived)
 	}
+}
+
+func TestARushDoesNotPushAFullOriginOverItsUpload(t *testing.T) {
+	t.Parallel()
+	const step, perSecond = 10 * time.Millisecond, 100
+	w := newInternet(t)
+	origin, source := w.hosts[0], w.origin().Slicer
+	w.join(2, hasIPv4, leafUpload, false)
+	// busiestSecond runs the show for 5 s, with so many strangers asking at each step. It returns the most bytes sent in one second.
+	busiestSecond := func(strangers int) (most int) {
+		var sent []int
+		for i := range 5 * perSecond {
+			sent = append(sent, origin.Status(w.now).Counters.SentBytes)
+			most = max(most, sent[i]-sent[max(0, i-perSecond)])
+			if i%perSecond == 0 {
+				source.Begin(w.now, slicer.Start{Keyframe: true, Made: w.now, After: time.Second})
+			}
+			source.Write(w.now, make([]byte, streamRate.Bytes(step)))
+			for j := range strangers {
+				from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(j), byte(i >> 8), byte(i)}), 7000)
+				for _, msg := range []wire.Message{&wire.Ask{Version: wire.Version, WantsTime: true}, &wire.Ask{Version: wire.Version, Purpose: wire.ToReattach}, &wire.AskNotes{}, &wire.Dial{}} {
+					origin.Receive(w.now, &wire.Packet{Addr: from, Remote: 1, Peer: identity.ID{Name: 1}, Msg: msg})
+				}
+			}
+			if w.pass(step); i%perSecond == perSecond-1 {
+				source.EndChunk(w.now)
+			}
+		}
+		return most
+	}
+	limit := origin.config.Upload.Bytes(time.Second)
+	if most := busiestSecond(0); most > limit {
+		t.Fatalf("with no rush it sent %d bytes in a second, and may send %d", most, limit)
+	}
+	var seen error
+	if most := busiestSecond(20); most > limit*5/4 {
+		t.Errorf("it sent %d bytes in a second, so its answers to strangers have no bound", most)
+	} else if most > limit {
+		seen = fmt.Errorf("it sent %d bytes in a second, and may send %d", most, limit)
+	}
+	knownbug.Open(t, "An origin's messages never wait for its `--upload`, so a sudden rush can push a second over it.", seen)
 }

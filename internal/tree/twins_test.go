@@ -80,9 +80,15 @@ func (w *twins) link() []netip.AddrPort {
 }
 
 func (w *twins) start(o *twin) {
+	o.node = failover.NewBroadcaster(w.now.Add(o.ahead), w.nextStart(o), signing{o.machine, w})
+	o.Node = cuttable{clockAhead{o.node, o.ahead}, w, o.machine}
+}
+
+// nextStart readies an origin for another start, and returns its settings.
+func (w *twins) nextStart(o *twin) failover.BroadcasterConfig {
 	o.config.Seed[1]++
 	o.config.Origins, o.inChunk = w.link(), false
-	o.node = failover.NewBroadcaster(w.now.Add(o.ahead), failover.BroadcasterConfig{
+	return failover.BroadcasterConfig{
 		OriginConfig: tree.OriginConfig{
 			Config: o.config, Key: broadcastKey, Rate: streamRate, Began: 1e18, Restarted: w.now > 1e18, Backup: o == w.backup,
 			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
@@ -97,8 +103,7 @@ func (w *twins) start(o *twin) {
 				o.causes = append(o.causes, why)
 			}
 		},
-	}, signing{o.machine, w})
-	o.Node = cuttable{clockAhead{o.node, o.ahead}, w, o.machine}
+	}
 }
 
 // clockAhead is a node whose clock is ahead.

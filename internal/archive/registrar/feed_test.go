@@ -3,12 +3,15 @@ package registrar
 import (
 	"crypto/ed25519"
 	"errors"
+	"strconv"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
 	"umbra/lab/knownbug"
 )
@@ -96,5 +99,41 @@ func TestAChunkOutlastsAPowerCutThoughTheDiskIsSlow(t *testing.T) {
 			seen = errors.New("viewers may play it, and the next start does not have it")
 		}
 		knownbug.Open(t, "If the origin's disk hangs while no keeper and no backup is on, a power cut loses seconds that viewers have played.", seen)
+	})
+}
+
+func TestNoChunkIsLostWhileTheDiskFailsForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, feed := fakedisk.New(), NewFeed()
+		if _, err := feed.open(t.Context(), fsys); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		fsys.SetFault(func(bool) error { return syscall.EROFS })
+		signer, seq := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}, uint64(0)
+		show := func(data []byte) {
+			seq++
+			c := signer.Chunk(chunk.Header{Run: 1, Seq: seq}, [][]byte{data})
+			feed.Save(c)
+			feed.Chunk(c)
+		}
+		mebibyte := make([]byte, 1<<20)
+		for range maxQueued { // no keeper takes them
+			show([]byte("chunk"))
+		}
+		if show(mebibyte); feed.Lost() > 0 {
+			t.Fatal("a chunk is lost though memory has room")
+		}
+		// These stand for the next 17 minutes. They share their bytes, so that the test needs little memory.
+		for i := range writeback.MaxBytes/len(mebibyte) - 2 {
+			if err := feed.spool.Load().fs.Put(spoolPath(strconv.Itoa(i)), mebibyte, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var seen error
+		if show(mebibyte); feed.Lost() > 0 {
+			seen = errors.New("a chunk that viewers may play is kept nowhere")
+		}
+		knownbug.Open(t, "While the origin's disk takes no writes and keepers are lacking, only 256 MiB of the show can wait in memory.", seen)
 	})
 }

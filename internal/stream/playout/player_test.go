@@ -303,3 +303,27 @@ func TestAViewerThatKnowsBothOriginsClocksPlaysNoSecondTwice(t *testing.T) {
 		}
 	}
 }
+
+// The viewer's request for the time waits 2.4 s for the processor. The viewer then plays each chunk 6.5 s after it began.
+func TestAViewerThatAskedTheTimeSlowlyIsLiveWithinTheLimit(t *testing.T) {
+	o := origin{run: 1, first: 1}
+	secondsBehind := func(waited float64) (behind int) {
+		v := newViewer(0).until(waited)
+		v.Clock.Set(v.now(), localEpoch, o.clock(v.at), o.run)
+		v.until(3).get(o.chunk(2)...)
+		for second := 3; second < 8; second++ {
+			if v.until(float64(second)+6.5).get(o.chunk(second)...).State() == Behind {
+				behind++
+			}
+		}
+		return behind
+	}
+	if secondsBehind(0) > 0 {
+		t.Fatal("it says that it is behind even with a prompt answer")
+	}
+	var seen error
+	if behind := secondsBehind(2.4); behind > 3 {
+		seen = fmt.Errorf("it says so for %d s while it is within %v of live", behind, MaxLag)
+	}
+	knownbug.Open(t, "A viewer on an overloaded computer can go on saying that it is behind for too long.", seen)
+}

@@ -48,3 +48,34 @@ func TestOnePeerCannotMakeUpAnAudience(t *testing.T) {
 	}
 	knownbug.Open(t, "One changed program can skew the console's audience and the event's report.", seen)
 }
+
+// One branch's counts are lost in the very second in which as many people join another.
+func TestPeopleWhoseCountsAreLostWhileOthersJoinAreUnheard(t *testing.T) {
+	const stay, cutOff, join, failsAt = 30, 6, 6, 10
+	total, healthy, failing := new(Total), new(Link), new(Link)
+	var lacking int
+	for i := range failsAt + 3 {
+		now := start.Add(time.Duration(i) * time.Second)
+		report := func(child *Link, watching uint32) {
+			total.Receive(now, child, &wire.Count{Tallies: []wire.Tally{{Second: secondOf(now), People: wire.People{Watching: watching}}}})
+		}
+		total.Settle(now, true)
+		audience := stay + cutOff
+		if i < failsAt {
+			report(healthy, stay)
+			report(failing, cutOff)
+		} else {
+			report(healthy, stay+join)
+			audience += join
+		}
+		shown := Read(now, total, nil)
+		if lacking = audience - int(shown.Watching+shown.Unheard); lacking < 0 || lacking > cutOff || lacking > 0 && i < failsAt {
+			t.Fatalf("after %d s, %d people are shown as %+v", i, audience, shown)
+		}
+	}
+	var seen error
+	if lacking > 0 {
+		seen = fmt.Errorf("%d people are neither counted nor unheard", lacking)
+	}
+	knownbug.Open(t, "If lines fail while the audience grows, the console can lack more people for a few seconds than it calls unheard.", seen)
+}
