@@ -13,3 +13,5 @@
 **Cost.** Another program's key or token of 32 hex digits is kept out too.
 
 **Afterwards.** A tester of the fix found keys in lists of arguments that still went out, and harmless files that were kept out, such as `fitsheader --key INSTRUMENT`. The test now has both kinds.
+
+A second tester found that letting `cache_key` in had also let `EAST_KEY=` out. A leak cannot be undone, and a file that is left out can be added in another form, so any key of 32 hex digits counts again.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// gets stands between a name and its value in a command, a script, a file of settings or JSON.
-	gets = `["']?(?:[ \t]*[=:]|[ \t])[ \t]*["']?`
+	gets = `["']?(?:[ \t]*[=:]\s*|[ \t])[ \t]*["']?`
 	// takes stands between a flag and its value, also on the next line or in a list of arguments.
 	takes = `(?:[\s\\^"'=,-]|</?string>)+`
 	// generated is a pass, or a stream key or token that umbra has made.
@@ -35,8 +35,9 @@ var kinds = []struct {
 	{"a key or password of umbra's", compile(`"secret"\s*:\s*"(?:[a-z2-7]{26}|[a-z0-9+/]{43}=)"`)},
 	{"the pass for a broadcast's servers", compile(`pass`+gets+generated, `--pass`+takes+generated)},
 	{"an origin's stream key", compile(`"stream_key"\s*:\s*"[^"]`, `"rtmp_url"\s*:\s*"[^"]`, `"srt_url"\s*:\s*"[^"]`,
-		`rtmp://[^\s/]+/live/`+anySecret, `srt://\S*passphrase=`+anySecret, `--key`+takes+generated, `send\b(?:.|[\\^]\r?\n)*?--key`+takes+anySecret, `umbra_stream_key`+gets+anySecret,
-		`"key`+gets+generated, `\nkey`+gets+generated, ` key`+gets+generated, `stream.?key`+gets+generated, `passphrase`+gets+generated)},
+		`rtmp://[^\s/]+/live/`+anySecret, `srt://\S*passphrase=`+anySecret, `--key`+takes+generated,
+		`--key`+takes+`[\w.~-]{4,}\d[\w.~-]{3,}`, `send\b(?:.|[\\^]\r?\n)*?--key`+takes+anySecret, `umbra_stream_key`+gets+anySecret,
+		`key`+gets+generated, `passphrase`+gets+generated)},
 	{"a token for umbra's controls", compile(`"record"\s*:\s*\{\s*"token"\s*:`, `"event":"ready".*"token":"[^"]`,
 		`/#token=`+anySecret, `authorization`+gets+`bearer\s+`+anySecret, `token`+gets+generated)},
 }

@@ -42,6 +42,7 @@ func TestASecretIsFoundWhereverUmbraOrItsManualPutsIt(t *testing.T) {
 	for _, form := range []string{
 		"pass = @", "pass   =\t@", `pass = "@"`, "Pass=@", "umbra relay LINK --pass @", `{"pass":"@"}`, "TOKEN=@",
 		`["send","--key","@"]`, "- --pass\n- @", "--key ^\r\n @", "<string>--pass</string>\n<string>@</string>",
+		"EAST_KEY=@", `$key = "@"`, "\tKEY=@", "{'key': '@'}", "Stream key:\r\n@", "Token:\n  @",
 		`{"settings":{"key":"@","server":"rtmp://host/live"}}`,
 	} {
 		for _, secret := range []string{made, strings.ToUpper(made)} {
@@ -53,10 +54,13 @@ func TestASecretIsFoundWhereverUmbraOrItsManualPutsIt(t *testing.T) {
 	if !holdsSecret(t, "A first line\n"+strings.Join(strings.Split("--pass "+made, ""), "\x00")) {
 		t.Error("missed UTF-16 that was appended to plain text")
 	}
+	if !holdsSecret(t, `ARGS="--key totality-2026-east"`) {
+		t.Error("missed a chosen key that is not on the command's own line")
+	}
 	for _, text := range []string{
 		"umbra send LINK --key KEY --stdin", `umbra send LINK --key "$UMBRA_STREAM_KEY"`, "rtmp://127.0.0.1:1935/live/KEY", `"Authorization: Bearer $TOKEN"`,
 		"fitsheader --key INSTRUMENT", "./stack.py --key exposure_time", "rtmp://HOST/live/STREAM_KEY", "umbra send LINK --key YOUR_KEY_HERE",
-		made + "  first-pass\n" + made + "  second", `{"cache_key": "` + made + `"}`,
+		made + "  first-pass\n" + made + "  second",
 		"pass =\nname = frankfurt-1", made + "  corona.fits", "bandpass = 656.3", "the bearer understands", `{"seed": 42, "token": "none"}`, `{"key":"` + made + made + `"}`,
 	} {
 		if holdsSecret(t, text) {
