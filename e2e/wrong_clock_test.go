@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +64,20 @@ func TestTheArchivesDatesAndTheMarkersFollowAClockThatIsSet(t *testing.T) {
 	ahead.Store(0)
 	eventually(t, "the first chunk to have its true date", func() bool { return origin.listsFirstChunk("--from", began) })
 	eventually(t, "the marker to be beside it", func() bool { return origin.listsFirstChunk("--at", "C2", "--within", "5m") })
+}
+
+// Connections outlast a pause of 5 s, so nothing tells the origin whether its earlier dates were right.
+func TestReadersSayWhenASpanRestsOnUnsureDates(t *testing.T) {
+	t.Parallel()
+	origin, ahead := markedShow(t)
+	setAt := time.Now().Add(time.Duration(ahead.Load())).UTC().Format(time.RFC3339)
+	ahead.Add(int64(5 * time.Second))
+	saysSo := func(command string, flags ...string) bool {
+		said, _ := umbra(t, append([]string{"archive", command, origin.Link, "--to", setAt}, flags...)...).CombinedOutput()
+		return bytes.Contains(said, []byte("may pick the wrong seconds"))
+	}
+	eventually(t, "ls to say so", func() bool { return saysSo("ls", "--stream") })
+	eventually(t, "export to say so", func() bool { return saysSo("export", "--out", filepath.Join(t.TempDir(), "show.mp4")) })
 }
 
 // No chunk carries the correction then, so the show keeps its dates.

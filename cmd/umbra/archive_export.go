@@ -49,6 +49,7 @@ func newArchiveExport() *cobra.Command {
 				if oneTelescope {
 					p.keepSentBy(telescope)
 				}
+				p.reportUnsureDates(want.from, want.to)
 				whole := p.items
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)

@@ -103,7 +103,8 @@ type picked struct {
 	// withdrawn are the items that would have been picked but for those decisions.
 	withdrawn []catalogue.Item
 	// doubts are the chunks that may or may not have been on air.
-	doubts client.Doubts
+	doubts      client.Doubts
+	unsureDates client.UnsureDates
 	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
 }
@@ -152,7 +153,8 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			}
 		}
 		p.items, p.withdrawn, p.records = append(p.items, found.Items...), append(p.withdrawn, found.Withdrawn...), found.Records
-		p.doubts = found.Doubts
+		p.doubts, p.unsureDates = found.Doubts, found.UnsureDates
+		p.reportUnsureDates(filter.From, filter.To)
 		coverage := found.Coverage
 		if i > 0 {
 			coverage = coverage.Within(p.coverage)
@@ -214,6 +216,13 @@ func (p *picked) moments() ([]catalogue.Moment, error) {
 		return nil, errors.New("a moment's name needs the archive: give its time instead")
 	}
 	return client.Moments(p.cmd.Context(), p.Remote)
+}
+
+// reportUnsureDates says so if the chunks that a span of time picks depend on dates that may be wrong.
+func (p *picked) reportUnsureDates(from, to int64) {
+	if caveat := p.unsureDates.Caveat(from, to); caveat != "" {
+		p.flags.note(p.cmd, caveat)
+	}
 }
 
 // reportUnordered says of which names the newest version is unknown. That fails a command which hands out or checks files.

@@ -45,6 +45,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A file with another second's bytes was archived as its own](stale-tape-file.md)
 - [`status` counted no copies just after the holders had retired](successors-not-counted.md)
 - [One unreadable note kept a sender from starting](unreadable-note-stops-sender.md)
+- [A span of time silently picked chunks by dates that may be wrong](unsure-dates-pick-other-seconds.md)
 - [`verify` called a file unavailable from the other address family](verify-across-families.md)
 - [A drop lost frames of a camera with over 255 a second](very-fast-camera-loses-frames.md)
 - [VLC turned grey every few seconds on HLS](vlc-grey-on-hls.md)

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 )
 
@@ -31,13 +34,48 @@ func chunksAmong(items []catalogue.Item) []catalogue.Item {
 	return chunks
 }
 
-// correctDates applies those corrections to the chunks among items that are in order.
-func correctDates(items []catalogue.Item) {
+// correctDates applies those corrections to the chunks among items that are in order. It returns the dates that remain unsure.
+func correctDates(items []catalogue.Item) (unsure UnsureDates) {
 	chunks := chunksAmong(items)
 	clocks := chain.ClocksOf(chunks)
 	for i, it := range chunks {
 		if date := int64(clocks.Date(it.Place())); date != it.Time {
 			chunks[i] = it.Redated(date)
 		}
+		if others := clocks.OtherDates(it.Place()); others != nil {
+			unsure = append(unsure, unsureDate{it.Seq, unit.Instant(chunks[i].Time), others})
+		}
 	}
+	return unsure
+}
+
+// UnsureDates are those of chunks from before the origin's clock was set forward, which it may have been
+// because it was wrong or because its virtual machine had been paused.
+type UnsureDates []unsureDate
+
+type unsureDate struct {
+	seq    uint64
+	listed unit.Instant
+	others []unit.Instant
+}
+
+// Caveat tells the user which chunks may be on the wrong side of a span's ends, or is empty if none may be.
+// The ends are Unix nanoseconds, and zero leaves one open.
+func (u UnsureDates) Caveat(from, to int64) string {
+	inSpan := func(date unit.Instant) bool { return int64(date) >= from && (to == 0 || int64(date) <= to) }
+	var seqs []uint64
+	var most time.Duration
+	for _, d := range u {
+		for _, other := range d.others {
+			if inSpan(other) != inSpan(d.listed) {
+				seqs, most = append(seqs, d.seq), max(most, other.Sub(d.listed).Abs())
+			}
+		}
+	}
+	if seqs == nil {
+		return ""
+	}
+	return fmt.Sprintf("These times may pick the wrong seconds of the show. The origin's clock was set forward after chunks %d to %d, "+
+		"so their dates are up to %v off unless its virtual machine had been paused. To be sure, export by the chunks' numbers.",
+		slices.Min(seqs), slices.Max(seqs), most.Round(time.Second))
 }

@@ -21,8 +21,9 @@ type Selection struct {
 	// Withdrawn are the items that would match if the operator had not withdrawn them.
 	Withdrawn []catalogue.Item
 	Records   catalogue.Records
-	// Doubts may also have chunks that do not match.
-	Doubts Doubts
+	// Doubts and UnsureDates may also have chunks that do not match.
+	Doubts      Doubts
+	UnsureDates UnsureDates
 }
 
 // Select searches the archive, and returns what it found also with ErrMayBeShort.
@@ -67,7 +68,7 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	})
 	all, s.Withdrawn = catalogue.Order(all), catalogue.Order(s.Withdrawn)
 	catalogue.MarkVersions(all)
-	correctDates(all)
+	s.UnsureDates = correctDates(all)
 	if len(filter.Wanted) == 0 {
 		decided, reports := s.Records.OffAir()
 		all, s.Doubts = withoutOffAir(all, decided, reports)

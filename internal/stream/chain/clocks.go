@@ -67,6 +67,20 @@ func (cs Clocks) Date(p Place) unit.Instant {
 	return p.Time
 }
 
+// OtherDates returns when a chunk began if a correction that does not reach back to it holds for it after all.
+// An origin limits a correction whenever it may have been paused, and it cannot know whether it was.
+func (cs Clocks) OtherDates(p Place) (dates []unit.Instant) {
+	c := cs.of(p)
+	onRoot := p.Time.Add(-c.ahead)
+	for _, fix := range slices.Backward(c.root.corrections) {
+		if onRoot >= fix.from {
+			break
+		}
+		dates = append(dates, onRoot.Add(fix.by))
+	}
+	return slices.Compact(dates)
+}
+
 // Ahead returns how far a chunk's clock is ahead of another, if the records compare the two.
 func (cs Clocks) Ahead(p Place, of uint64) (ahead time.Duration, known bool) {
 	own, other := cs.of(p), cs.named(of)
