@@ -57,3 +57,31 @@ func TestTheSoundOfALongPauseIsKept(t *testing.T) {
 		knownbug.Open(t, "If the picture stops for over 25 s, the sound of that time is not archived.", seen)
 	})
 }
+
+// ffmpeg gathers sound into packets, and sends the last of them after its last picture.
+func TestTheSoundThatComesAfterTheLastPictureIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const early, late = 5, 8
+		r := newRig(t)
+		c := r.camera("a")
+		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+		for i := range media.Ticks(early + late) {
+			if i == early {
+				c.film(t, 10, 30)
+			}
+			c.sound(stampAt(i*aacFrame), []byte{1})
+		}
+		r.finish(c.session, nil)
+		kept := 0
+		for _, content := range r.contents() {
+			kept += len(content.Audio)
+		}
+		var seen error
+		if kept < early {
+			t.Errorf("it kept %d of the %d frames of sound that came before the pictures", kept, early)
+		} else if kept < early+late {
+			seen = fmt.Errorf("it kept %d of %d frames of sound", kept, early+late)
+		}
+		knownbug.Open(t, "When an encoder hangs up, the sound that it sent after its last picture is not archived.", seen)
+	})
+}
