@@ -45,6 +45,8 @@ const (
 	stopPatience = 15 * time.Second
 	// startTime is how long after its start a sender that is refused gives up. Later it may be recording what cannot be taken again.
 	startTime = 15 * time.Second
+	// reachTime is how long after its start a sender with nothing to send waits for the origins to answer.
+	reachTime = 5 * time.Second
 	// pipeGrace is how long a pipe is still read after a signal. Ctrl-C reaches its encoder too, which then writes its last frames.
 	pipeGrace = time.Second
 	// lookEvery is how often the sender checks whether it is finished.
@@ -167,6 +169,7 @@ func (s *sender) run(ctx context.Context) error {
 
 // awaitEnd waits for the recording to end, and then for the spool to empty. It waits only while that makes progress
 // after an error or a signal, or if all that is left needs an origin which may be gone for good.
+// With an empty spool it still gives the origins time to answer, since they keep the archive open until they hear that it is empty.
 func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure error) {
 	var held spool.Status
 	var progressAt time.Time
@@ -186,7 +189,12 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 			progressAt = time.Now()
 		}
 		hurried := failure != nil || ctx.Err() != nil || held.Unconfirmed == held.Seconds
-		if recorded == nil && (held.Seconds == 0 || hurried && time.Since(progressAt) > stopPatience) {
+		reached := len(s.origins.answering())
+		done := held.Seconds == 0 && (reached >= len(s.cfg.Link.Origins) || time.Since(began) > reachTime)
+		if recorded == nil && (done || hurried && time.Since(progressAt) > stopPatience) {
+			if done && reached == 0 {
+				s.cfg.Log.Warn("no origin has heard that this sender is done: if 'umbra archive close' waits for it, run it again once the origin can be reached")
+			}
 			return failure
 		}
 	}

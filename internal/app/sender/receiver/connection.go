@@ -104,7 +104,7 @@ func (c *connection) answerPings(control io.ReadWriter) error {
 		}
 		c.noteHeard(c.pass.Telescope(), heard{ping, c.conn.RemoteAddr().String(), time.Now()})
 		pong := c.pong(ping.At)
-		c.reportDebt(ping, pong.Ended)
+		c.reportDebt(ping, pong)
 		answer = pong
 	}
 }

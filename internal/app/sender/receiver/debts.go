@@ -68,10 +68,16 @@ func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, t
 	return rpc.Running, takenUp
 }
 
-func (c *connection) reportDebt(ping uplink.Ping, ended bool) {
-	state, takenUp := c.account.notePing(ping, ended)
+func (c *connection) reportDebt(ping uplink.Ping, pong uplink.Pong) {
+	state, takenUp := c.account.notePing(ping, pong.Ended)
+	serial := int64(ping.At)
+	// A sender asks only the acting origin about its seconds, so the other cannot tell whether they are from after the end.
+	// With the lowest serial, its guess counts only for a run of which nothing else is known.
+	if pong.Ended && !pong.Acting && !ping.Undecided && (state == rpc.Running || state == rpc.Stopped) {
+		serial = 0
+	}
 	c.cfg.Debts.HearSender(rpc.Debt{
-		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: int64(ping.At), Left: int64(ping.Backlog.Seconds), State: state,
+		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state,
 	}, takenUp...)
 }
 

@@ -1,0 +1,13 @@
+# The origin that stood by brought a settled debt back
+
+**Found by** an outside test of the closing.
+
+**How it showed.** With two origins, and an encoder that ran on after the end, `close` refused 24 times of 24, though the Archive card was green.
+
+**Cause.** An origin learns from a sender's questions that its seconds are from after the end, and only the acting origin is asked. The other counted them as owed, and its word was the newer when the two compared their lists.
+
+**Fix.** After the end, a debt that the origin on standby can only guess has the lowest serial. So it counts for a run of which nothing else is known, and replaces no other word.
+
+**Test.** TestAnEncoderThatRunsOnAfterTheEndOwesNeitherOrigin.
+
+**Cost.** After the end, a sender that owes something and reaches only the origin on standby is listed as silent.
