@@ -25,8 +25,17 @@ Proven keepers get the first three copies. Unproven ones still count, because th
 The console, `status` and `verify` say for how much that is so. They do not fail for it.
 
 **This stays a bug, and is not proved impossible.** With everybody else off, nothing can tell such a keeper a fetcher's address, so the only cure is not to count it.
-A newcomer could write to the origin alone until another keeper has called it, which would prove even the third of three. That is not built. It needs a way round the five minutes after a restart,
-and round keepers that share an address with their witnesses. Each mistake in it stops all archiving, as the earlier attempt showed.
+A newcomer could write to the origin alone until another keeper has called it, which was expected to prove even the third of three. A trial build did that: its socket dropped every archive datagram to another keeper
+for 10 s, or until a stranger had got through. Three open keepers ran as real processes, each at an address of its own, until at least 30 s after the last had started.
+
+| The keepers start | Reached by a stranger without the silence (one run) | With it (two runs) |
+| --- | --- | --- |
+| Together | The second and the third | The same |
+| 12 s apart | The first and the second | The same: nobody called a newcomer in its 10 s |
+
+So an origin that counted only proven keepers would have archived nothing in any of these runs, and the trial was dropped. Between two hosts, only the first datagram proves anything, and only for its receiver.
+Three hosts have three such pairs, so all three are proven only if their first calls form a ring, and one early datagram breaks that for five minutes. The origin would have to assign that ring, which needs a new call.
+It also needs a way round the five minutes after a restart, and round keepers that share an address with their witnesses. Each mistake in it stops all archiving, as the earlier attempt showed.
 
 ## Address families
 

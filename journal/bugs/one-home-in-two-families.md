@@ -15,6 +15,12 @@ Two keepers that are known by the same kind of address are compared as before. C
 A record without the address has the bytes that it always had, so saved rosters open unchanged.
 
 **What is left.** Nothing can tell that a keeper with only IPv4 and one with only IPv6 are in one home.
+A trial assumed the worst: `Distinct` counted only the larger of those two groups. TestAHomeWithAKeeperInEachAddressFamilyIsOneHost then saw two hosts, and three tests of address families on real processes still passed. Reading its callers showed why it could not stay:
+
+- Searches and a restored origin use the same count to decide that too few hosts are silent to hide a file. They need the highest possible count, since earlier files may rest on just such a trio. With the lowest, a short list would be called whole.
+- An upload chooses its keepers pair by pair, with `SameHost`. It would go on choosing trios that the origin refuses.
+
+A cure needs a lowest and a highest count, a choice between them at each of about 40 callers, and uploads that choose by the lowest. Two homes with only IPv4 and one with only IPv6 could then archive nothing.
 
 **Tests.** TestKeepersOfOneHomeAreOneHostThoughEachIsKnownByAnotherKindOfAddress runs real processes. Without the fix the origin counts three hosts and archives chunks.
 TestTheOtherAddressJoinsOnlyKeepersThatAreKnownByDifferentKindsOrOpenThere and TestAKeeperIsReadBackWithOrWithoutItsOtherAddress cover the rule and the record.
