@@ -16,6 +16,7 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 )
 
 // night is a swarm in which a file is whole only on keepers that sleep: the
@@ -146,17 +147,48 @@ func TestAnyTwoHalvesGiveAFileWhileItsHoldersSleep(t *testing.T) {
 	}
 }
 
+// forge gives a keeper a false half in place of its true one.
+func (n *night) forge(liar *host, kind store.HalfKind) {
+	forged := n.cut(kind)
+	forged[store.PieceBytes] ^= 1
+	m := store.Describe(forged)
+	liar.stop()
+	must(n.t, os.Remove(liar.shelfFile(n.halfID(kind))))
+	must(n.t, os.WriteFile(liar.shelfFile(m.ID()), append(m, forged...), 0o600))
+	liar.start()
+}
+
+func TestFalseHalvesStandInForNoCopy(t *testing.T) {
+	n := &night{swarm: newSwarm(t, placement.FileCopies-1), content: noise(store.MinHalvedBytes + 1000)}
+	n.id = store.Describe(n.content).ID()
+	n.add(map[string][]byte{"frame.fits": n.content})
+	n.awaitCopies(n.id, n.content, placement.FileCopies-1)
+	for range store.HalfKinds {
+		n.addSteady(store.MinHalvedBytes)
+	}
+	keepers := n.awaitHalves()
+	keepers[store.Parity].stop()
+	n.forge(keepers[store.Even], store.Even)
+	n.forge(keepers[store.Odd], store.Odd)
+	spare := n.addKeeper(nil)
+	n.await("a keeper with room knows of the file", func() bool { return spare.peer.Status().Items == 1 })
+	time.Sleep(60 * tick)
+	var seen error
+	if len(n.holding(n.id, n.content)) == placement.FileCopies-1 {
+		seen = errors.New("four copies and two false halves are taken for enough, beside a keeper with room")
+	}
+	// Repair makes the fifth copy once the liars are gone, so nothing else held it up.
+	keepers[store.Even].stop()
+	keepers[store.Odd].stop()
+	n.awaitCopies(n.id, n.content, placement.FileCopies)
+	knownbug.Open(t, "If two keepers falsely claim halves, a shelf has four copies in place of five.", seen)
+}
+
 func TestAFalseHalfIsPassedByOrGivesAnError(t *testing.T) {
 	n := newNight(t)
 	keepers := n.awaitHalves()
 	n.fall()
-	forged := n.cut(store.Even)
-	forged[store.PieceBytes] ^= 1
-	liar, m := keepers[store.Even], store.Describe(forged)
-	liar.stop()
-	must(t, os.Remove(liar.shelfFile(n.halfID(store.Even))))
-	must(t, os.WriteFile(liar.shelfFile(m.ID()), append(m, forged...), 0o600))
-	liar.start()
+	n.forge(keepers[store.Even], store.Even)
 	link := n.linkTo(keepers[:]...)
 	n.awaitFetch(link)
 

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -180,4 +182,26 @@ func TestAnIdleWatchFollowsATakeover(t *testing.T) {
 	if owing := backup.origin.Status().Origin.Owing; slices.ContainsFunc(owing, func(d registrar.Debtor) bool { return d.Kind == registrar.StationKind }) {
 		t.Errorf("the backup waits for %v", owing)
 	}
+}
+
+func TestASenderKeepsTheArchiveOpenAfterTheOriginHasLostItsDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() {
+		s.addFrame(1000)
+		s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Folder: 10, Left: 26, State: rpc.Stopped})
+		s.origin.wantOwed(archive.Curation{}, "26 s of the show")
+	}).to)
+	s.origin.wipe()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	var seen error
+	s.await("close succeeds, or refuses because of a sender", func() bool {
+		s.vouch() // at each try, since keepers that bring more undo it
+		err := s.closeArchive()
+		if err == nil {
+			seen = errors.New("the archive was closed while a sender held 26 s of the show")
+		}
+		return err == nil || strings.Contains(err.Error(), "sender")
+	})
+	knownbug.Open(t, "An origin that has lost its disk forgets which senders and stations still hold something, so `close` does not wait for those that are off.", seen)
 }

@@ -1,0 +1,105 @@
+package archive_test
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/station"
+	"umbra/lab/knownbug"
+)
+
+// addsThoughRevoked returns nil if the origin refuses the station because it is revoked, or may be. Any other refusal fails the test.
+func (s *swarm) addsThoughRevoked(revoked station.Credentials) error {
+	s.t.Helper()
+	err := s.addOneAs(revoked)
+	if err == nil {
+		return errors.New("the station added a file after revoke had succeeded")
+	}
+	if !strings.Contains(err.Error(), "revoked") {
+		s.t.Fatalf("adding failed for another reason: %v", err)
+	}
+	return nil
+}
+
+// An origin that runs on while it is cut off plays the snapshot. A copy of it plays the origin that went on, and revokes the station.
+func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	snapshot, link, wentOn := s.origin, s.link, s.newHost("the origin that went on")
+	wentOn.cfg = snapshot.cfg
+	wentOn.cfg.Dir = s.stopAndCopyOrigin()
+	var frozen atomic.Bool
+	snapshot.wrap = func(c net.PacketConn) net.PacketConn { return severed{c, &frozen} }
+	snapshot.start()
+	t.Cleanup(snapshot.stop)
+	s.vouch()
+	frozen.Store(true)
+
+	s.origin = wentOn
+	wentOn.start()
+	s.awaitSureRevocation()
+	moved := east
+	moved.Link = s.link
+	must(t, s.addsThoughRevoked(moved))
+	for _, h := range append(s.keepers, wentOn) {
+		h.stop()
+	}
+
+	s.origin, s.link = snapshot, link
+	s.await("the snapshot misses its keepers", func() bool { return snapshot.origin.Status().Keepers == 0 })
+	frozen.Store(false)
+	s.addThreeKeepers()
+	s.awaitTakers(3)
+	knownbug.Open(t, "A snapshot that has the computer's memory undoes a later revocation while the keepers that know of it are off.", s.addsThoughRevoked(east))
+}
+
+func TestASnapshotFromBeforeTheUpgradeUndoesNoRevocation(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	early, old := slices.Clone(s.keepers), s.stopAndCopyOrigin()
+	for _, h := range early {
+		h.stop()
+	}
+	s.origin.restartTwoDaysLater() // so it forgets the early keepers
+	s.vouch()
+	s.addThreeKeepers()
+	s.awaitSureRevocation()
+	must(t, s.addsThoughRevoked(east))
+	for _, h := range append(s.keepers[3:], s.origin) {
+		h.stop()
+	}
+	rollBackToEarlierRelease(s.origin, old)
+	restartAll(append(early, s.origin)...)
+	s.awaitTakers(3)
+	knownbug.Open(t, "A snapshot from before an upgrade from the first four releases undoes a later revocation among keepers that had been away for over a day by then.", s.addsThoughRevoked(east))
+}
+
+// The clock stays ahead of the last checkpoint, so nothing shows that it was set back.
+// TestAnOriginThatMovesBackUnseenByItsKeepersConfirmsNoList is the same move with a true clock.
+func TestAClockThatHidesPartOfABreakMakesNoLaterKeeperAWitness(t *testing.T) {
+	const seemingBreak = 12 * tick // too long for a quick restart
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.addFrame(1000)
+	early := slices.Clone(s.keepers)
+	for _, h := range early {
+		h.stop()
+	}
+	s.stopAndCopyOrigin()
+	stopped := time.Now()
+	s.archiveLaterElsewhere()
+	restartAll(early...)
+	s.await("the earlier keepers have met", func() bool { return early[0].peer.Status().CaughtUp })
+	time.Sleep(4 * seemingBreak)
+	offset := time.Until(stopped.Add(seemingBreak))
+	s.origin.cfg.ClockOffset = func() time.Duration { return offset }
+	s.origin.start()
+	knownbug.Open(t, "An origin that moves back to a computer whose clock was set back by less than the time in between believes keepers that were off for the part that the clock hides.", s.syncsWithoutLaterFile(patience))
+}
