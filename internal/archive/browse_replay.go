@@ -150,9 +150,10 @@ func (span shownSpan) replayOf(chunks []catalogue.Item, archive httpSource) play
 // replayEntries leaves out chunks that hold no video, at which a player would stop. A show that has no video at all is listed whole.
 func replayEntries(chunks []catalogue.Item) (entries []play.Entry) {
 	hasVideo := slices.ContainsFunc(chunks, func(it catalogue.Item) bool { return it.Facts.Start != catalogue.Opaque })
-	for _, it := range chunks {
+	for i, it := range chunks {
 		if start := it.Facts.Start; start != catalogue.Opaque || !hasVideo {
-			entries = append(entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: start != catalogue.NoKeyframe, Break: start == catalogue.Break, Late: it.Facts.Unseen && it.Place().SentLate()})
+			rejoins := i > 0 && it.Seq != chunks[i-1].Seq+1 && it.Place().Sent().Follows(chunks[i-1].Place().Sent())
+			entries = append(entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: start != catalogue.NoKeyframe, Break: start == catalogue.Break, Late: it.Facts.Unseen && it.Place().SentLate(), Rejoins: rejoins})
 		}
 	}
 	return entries

@@ -34,6 +34,8 @@ type Entry struct {
 	Keyframe bool
 	Break    bool // its encoder, settings or clock are new
 	Late     bool // a sender brought it afterwards
+	// Rejoins says that it is a sender's next second after the entry before, though its number is not the next.
+	Rejoins bool
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
@@ -142,7 +144,7 @@ func (rp Replay) follows(i int) bool {
 	if i <= 0 || i >= len(rp.Entries) {
 		return false
 	}
-	return rp.countsOn(i) || rp.changesRun(i) && !rp.Entries[i].Keyframe && rp.joined(rp.Entries[i-1].Seq, rp.Entries[i].Seq)
+	return rp.countsOn(i) || (rp.changesRun(i) || rp.Entries[i].Rejoins) && !rp.Entries[i].Keyframe && rp.joined(rp.Entries[i-1].Seq, rp.Entries[i].Seq)
 }
 
 // step returns the time from the entry before i to i, or zero if the stream broke or paused there.
@@ -275,7 +277,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
-	if usesFFmpeg(r.UserAgent()) && slices.ContainsFunc(rp.Entries, func(e Entry) bool { return e.Late }) {
+	if usesFFmpeg(r.UserAgent()) && rp.timestampsMayFall() {
 		rp.placeStretches(r.Context(), list.items, entries)
 	}
 	list.serve(w, r)

@@ -125,3 +125,28 @@ func TestAReplayWaitsForAKeyframeIfPicturesAreMissingAtATakeover(t *testing.T) {
 		t.Errorf("playlist:\n%s", list)
 	}
 }
+
+func TestAReplayJoinsASendersSecondThatOneRunHasSignedAgain(t *testing.T) {
+	var lineage media.Lineage
+	chunks := map[uint64][]byte{102: second(t, 9, true)}
+	chunks[100] = second(t, 0, true, func(c *media.Content) { lineage = lineage.After(c.Video...) })
+	chunks[104] = second(t, 4, false, func(c *media.Content) { c.Follows = lineage })
+	replay := Replay{
+		Entries: []Entry{{Seq: 100, Time: epoch, Keyframe: true}, {Seq: 104, Time: epoch.Add(time.Second), Rejoins: true}, {Seq: 102, Time: epoch.Add(time.Second), Keyframe: true, Break: true}},
+		Load:    func(_ context.Context, seq uint64) ([]byte, error) { return chunks[seq], nil },
+	}
+	names := regexp.MustCompile(`(?m)^\d.*\.m4s$`).FindAllString(replay.fetch("replay.m3u8"), -1)
+	if !slices.Equal(names, []string{"100.m4s", "104.m4s", "102.m4s"}) {
+		t.Errorf("the playlist has %v", names)
+	}
+	for _, name := range names {
+		if got := replay.fetch(name); !strings.Contains(got, "moof") {
+			t.Errorf("%s gives %s", name, got)
+		}
+	}
+	w, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/replay.m3u8", nil)
+	request.Header.Set("User-Agent", "Lavf/61.7.100")
+	if replay.ServeHTTP(w, request); !strings.Contains(w.Body.String(), stretchQuery+"=102-") {
+		t.Errorf("ffmpeg would drop the last chunk, whose timestamps it has passed:\n%s", w.Body)
+	}
+}

@@ -25,7 +25,17 @@ const (
 	unmeasuredSlack = 30 * time.Second
 )
 
-// placeStretches adds that query to a playlist's items, which are of the entries with the given indexes.
+// timestampsMayFall reports whether the replay has late seconds, or has a chunk after a later one of the same run.
+func (rp Replay) timestampsMayFall() bool {
+	for i, e := range rp.Entries {
+		if e.Late || i > 0 && !rp.changesRun(i) && e.Seq < rp.Entries[i-1].Seq {
+			return true
+		}
+	}
+	return false
+}
+
+// placeStretches adds stretchQuery to a playlist's items, which are of the entries with the given indexes.
 func (rp Replay) placeStretches(ctx context.Context, items []item, entries []int) {
 	ctx, cancel := context.WithTimeout(ctx, measureFor)
 	defer cancel()

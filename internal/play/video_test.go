@@ -225,7 +225,7 @@ func TestReplay(t *testing.T) {
 		return second(t, seq, keyframes[seq]), nil
 	}}
 	for _, seq := range []uint64{1, 2, 3, 4, 8, 9, 10, 30} {
-		replay.Entries = append(replay.Entries, Entry{seq, epoch.Add(time.Duration(seq) * time.Second), keyframes[seq], false, false})
+		replay.Entries = append(replay.Entries, Entry{Seq: seq, Time: epoch.Add(time.Duration(seq) * time.Second), Keyframe: keyframes[seq]})
 	}
 	site := httptest.NewServer(replay)
 	defer site.Close()

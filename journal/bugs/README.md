@@ -342,6 +342,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Viewers played seconds again between origins whose clocks were far apart](repeat-between-far-clocks.md)
 - [A viewer kept an end that it had seen taken back](end-outlives-a-reopening.md)
 - [An export lacked the first seconds that were asked for](export-begins-after-keyframe.md)
+- [An export failed after a telescope had returned to air within one keyframe interval](export-fails-after-quick-return.md)
 - [An export of a span did not name chunks that may be from off air](export-span-hides-doubts.md)
 - [An export reported gaps in a file that lacked no frame](export-false-gaps.md)
 - [`get` with a receipt and no list changed the dates of good files](get-redates-good-files.md)

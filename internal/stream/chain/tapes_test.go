@@ -111,3 +111,18 @@ func TestTheShowHasEachOfASendersSecondsOnceHoweverTheRunsLie(t *testing.T) {
 		}
 	}
 }
+
+// A telescope that returns to air begins again at its last keyframe, so readers must take numbers that skip and fall within one run.
+func TestATelescopeThatReturnsBeforeItsNextKeyframeHasEachSecondOnce(t *testing.T) {
+	run := tapeRun(1, false, "A1 a2 B2 A1 A2 A3")
+	run[1].Keyframe, run[4].Keyframe = false, false
+	run[2].Break, run[3].Break = true, true
+	part := PartOf(run, Options{Clocks: ClocksOf(run)})
+	var places []uint32
+	for _, p := range part.Show {
+		places = append(places, chunk.PlaceOf(p.Seq))
+	}
+	if fmt.Sprint(places) != "[100 104 102 105]" || !part.Continues[1] || part.Notes != nil {
+		t.Errorf("the show has %v, of which %v continue, with %v", places, part.Continues, part.Notes)
+	}
+}

@@ -9,8 +9,6 @@ import (
 	"io"
 	"time"
 
-	"umbra/internal/stream/chunk"
-
 	"github.com/abema/go-mp4"
 )
 
@@ -50,7 +48,7 @@ type ExportReport struct {
 // NewExport returns an Export that writes to file, which is playable once Finish has succeeded.
 func NewExport(file ExportFile) *Export { return &Export{file: file} }
 
-// Add appends chunk seq. Numbers must rise within one epoch; those passed over are a gap.
+// Add appends chunk seq. A number that is not the next makes a break. It may be lower, since a sender's seconds keep their own order.
 func (e *Export) Add(seq uint64, data []byte) error { return e.add(seq, data, false) }
 
 // Continue is Add for a chunk whose pictures are known to go on from those of the last, though it may be of another run.
@@ -59,8 +57,8 @@ func (e *Export) Continue(seq uint64, data []byte) error {
 }
 
 func (e *Export) add(seq uint64, data []byte, continues bool) error {
-	if e.begun && seq <= e.last && chunk.EpochOf(seq) == chunk.EpochOf(e.last) {
-		return fmt.Errorf("chunk %d was given after chunk %d", seq, e.last)
+	if e.begun && seq == e.last {
+		return fmt.Errorf("chunk %d was given twice", seq)
 	}
 	e.begun, e.last = true, seq
 	content, err := Parse(data)

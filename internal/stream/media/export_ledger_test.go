@@ -1,8 +1,10 @@
 package media_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
@@ -52,5 +54,19 @@ func TestAnExportTellsAChunkInTheWrongPlaceFromOneAfterAGap(t *testing.T) {
 	_, err := export.Finish()
 	if got := export.Omissions(); err != nil || len(got) != 2 || got[0].Reason != media.OutOfOrder || got[1].Reason != media.NoKeyframe || got[0].Frames != len(all[1].Video) {
 		t.Errorf("the omissions are %v (%v)", got, err)
+	}
+}
+
+// A telescope that returns to air soon after a cut sends its last seconds again, under later numbers of the same run.
+func TestAnExportTakesOneRunsChunksInTheOrderOfTheirPictures(t *testing.T) {
+	all := seconds(t)
+	again := notKeyframe(all[1])
+	again.Follows = media.Lineage(0).After(all[0].Video...)
+	again.Video, again.Audio = media.Shifted(again.Video, 3*media.Second), media.Shifted(again.Audio, 3*media.Second)
+	export := media.NewExport(mediatest.TempFile(t))
+	err := errors.Join(export.Add(100, mediatest.Chunk(t, all[0])), export.Continue(104, mediatest.Chunk(t, again)), export.Add(102, mediatest.Chunk(t, all[2])))
+	report, errFinish := export.Finish()
+	if err := errors.Join(err, errFinish); err != nil || report.Written != 3 || report.Length.Round(time.Second) != 3*time.Second || export.Omissions() != nil {
+		t.Errorf("it reports %+v, and leaves out %v (%v)", report, export.Omissions(), err)
 	}
 }

@@ -114,7 +114,9 @@ func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left 
 	given := len(c.Video)
 	next := sp.started && chunk.Follows(sp.seq, seq)
 	// Two origins may have different pictures at one place, the same at two, or chunks that begin at different pictures.
-	if sp.started && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) && (c.Follows != 0 || c.BeginsWithin(sp.pictures) > 0) {
+	// One origin signs a sender's seconds again if that returns to air before its next keyframe.
+	renumbered := chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) || continues && !next
+	if sp.started && renumbered && (c.Follows != 0 || c.BeginsWithin(sp.pictures) > 0) {
 		c, next = c.Beyond(sp.lineage)
 	}
 	left.repeated = given - len(c.Video)
