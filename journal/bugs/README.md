@@ -539,3 +539,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took a leaked stream key through a tunnel](tunnel-lets-old-secrets-in.md)
 - [A restored origin's usual `--reopen` undid the end if its keepers were off](usual-reopen-flag-outlasts-its-minute.md)
 - [The console's queue was far too short when the link's servers failed](queue-lacked-last-seconds-of-each-wait.md)
+- [The report blamed one restart for every loss of a show with a queue](one-restart-blamed-for-all.md)
+- [A long outage of under half of the audience was neither dark nor unknown](cut-off-minority-was-hidden.md)
+- [A restart turned a sender's failed line into a time off air](restart-hid-a-cut-sender.md)

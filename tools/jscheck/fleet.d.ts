@@ -84,6 +84,7 @@ interface Incident {
   origin?: "takeover" | "restart";
   ended?: boolean;
   unheard?: boolean;
+  unexplained?: boolean;
 }
 
 interface ReportServer {

@@ -39,3 +39,19 @@ func TestTheTimeAfterAnEndIsBlamedOnNothing(t *testing.T) {
 	}
 	wantIncidents(t, reportOn(live, Span{Seconds: 10}, ended, live), "unknown 50-60 dark=0 gone=0 [] restart; off-air 60-110 dark=0 gone=0 []")
 }
+
+func TestAStandingQueueDoesNotSpreadARestartOverTheShow(t *testing.T) {
+	queue := func(seconds int64) Span {
+		return Span{Seconds: seconds, OnAir: true, People: &People{Full: 1, Queued: 1}, Sums: Sums{Owed: 2 * seconds, Lost: seconds}}
+	}
+	uncounted := Span{Seconds: 5, OnAir: true}
+	wantIncidents(t, reportOn(queue(15), Span{Seconds: 10}, queue(60), uncounted, queue(10)),
+		"dark 0-15 dark=15 gone=0 []; unknown 15-25 dark=0 gone=0 [] restart; dark 25-85 dark=60 gone=0 [] restart; "+
+			"unknown 85-90 dark=0 gone=0 []; dark 90-100 dark=10 gone=0 []")
+}
+
+func TestALongLossIsNotBlamedOnTheTakeoverAtItsEnd(t *testing.T) {
+	dark := Span{Seconds: 600, OnAir: true, People: &People{Full: 1}, Sums: Sums{Owed: 600, Lost: 60}}
+	r := reportOn(dark, Span{Seconds: 10}, Span{Seconds: 5, OnAir: true, Backup: true, People: dark.People})
+	wantIncidents(t, r, "dark 0-600 dark=60 gone=0 []; unknown 600-610 dark=0 gone=0 [] takeover")
+}

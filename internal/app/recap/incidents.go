@@ -12,6 +12,8 @@ const (
 	causeBefore = 20
 	// A server is missed at about the time that its viewers give their first second up, or at most causeAfter seconds later.
 	causeAfter = 2
+	// The parts of an origin's failure lie within failureReach seconds of the moment at which the next process began to act.
+	failureReach = 30
 	// maxIncidents keeps the page readable.
 	maxIncidents = 200
 	// maxNamed is the most servers that an incident names.
@@ -50,6 +52,10 @@ type Incident struct {
 	Ended bool `json:"ended,omitzero"`
 	// Unheard says that an origin was running, and heard from nobody or from only a part of the audience.
 	Unheard bool `json:"unheard,omitzero"`
+	// Unexplained says that an origin came back to a silent source, and could not tell whether that had stopped or was cut off.
+	Unexplained bool `json:"unexplained,omitzero"`
+
+	originAt int64 // when the process that Origin tells of began to act
 }
 
 // The values of Incident.Origin.
@@ -115,9 +121,9 @@ func (in *Incident) measure(show []stretch) {
 		s := show[i]
 		recent := i > 0 && s.from >= in.From-causeBefore
 		if in.Kind == Parted || recent && s.ofOtherOrigin(show[i-1]) {
-			in.Origin = takeover
+			in.Origin, in.originAt = takeover, s.from
 		} else if recent && s.run != show[i-1].run {
-			in.Origin = cmp.Or(in.Origin, restart)
+			in.Origin, in.originAt = cmp.Or(in.Origin, restart), s.from
 		}
 		if s.from == in.To { // it may bring the news that the small picture had some of those seconds
 			sums.Small += max(0, s.Sums.Small-s.Sums.Lost)
@@ -133,6 +139,7 @@ func (in *Incident) measure(show []stretch) {
 		}
 		sums.add(s.Sums, 1)
 		in.Unheard = in.Unheard || s.unheard && s.People != nil
+		in.Unexplained = in.Unexplained || s.unexplained && s.People != nil
 		if p := s.People; p != nil {
 			in.Audience, in.Queued, in.Behind = max(in.Audience, p.all()), max(in.Queued, p.Queued), max(in.Behind, p.Behind)
 		}
@@ -148,12 +155,15 @@ func (s stretch) ofOtherOrigin(last stretch) bool {
 	return s.Backup != last.Backup || s.Backup && s.Machine != last.Machine && s.Machine != "" && last.Machine != ""
 }
 
-// shareOriginChanges names a takeover or a restart in all the incidents that follow one another without a break.
+// shareOriginChanges names a takeover or a restart in the incidents close to it that follow one another without a break.
 // One failure is often listed as several: a dark time, then an unknown one, and then the rest of the gap as viewers tell of it.
 func shareOriginChanges(list []Incident) {
 	share := func(from, to *Incident) {
-		if (from.To == to.From || from.From == to.To) && to.Kind != OffAir {
-			to.Origin = cmp.Or(to.Origin, from.Origin)
+		adjoins := from.To == to.From || from.From == to.To
+		near := to.From >= from.originAt-failureReach && to.To <= from.originAt+failureReach
+		explained := to.Origin != "" || to.Kind == OffAir || to.Kind == Dark && to.Queued > 0
+		if adjoins && near && !explained {
+			to.Origin, to.originAt = from.Origin, from.originAt
 		}
 	}
 	for i := 1; i < len(list); i++ {

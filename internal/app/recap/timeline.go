@@ -7,6 +7,10 @@ import (
 	"umbra/internal/tuning"
 )
 
+// People come, go and fall behind all the time. So a dip in the count is put down to failed lines only if those who return
+// behind at once are one in returnedOneIn of the audience, and one in missingOneIn of those who were missing.
+const returnedOneIn, missingOneIn = 20, 3
+
 // A stretch is a span that counts.
 type stretch struct {
 	*Span
@@ -16,10 +20,12 @@ type stretch struct {
 	contested bool
 	// unheard says that people were there, or may have been, whose counts did not reach the origin.
 	unheard bool
+	// unexplained says that the origin had no source, and that no record tells whether it had stopped or was cut off.
+	unexplained bool
 }
 
-// counted reports whether an origin knew its audience.
-func (s stretch) counted() bool { return s.People != nil && !s.unheard }
+// counted reports whether an origin knew its audience, and what that was owed.
+func (s stretch) counted() bool { return s.People != nil && !s.unheard && !s.unexplained }
 
 // timeline returns spans in order, of which no two share a second. Two origins can both act while they are parted, and a viewer
 // with no parent then tells its count to both. So their figures are never added, and the span with the larger audience counts.
@@ -50,6 +56,7 @@ func timeline(records []Record) (kept []stretch) {
 		last.contested = contested
 	}
 	markUnheard(kept)
+	markUnexplained(kept)
 	return kept
 }
 
@@ -63,7 +70,38 @@ func markUnheard(line []stretch) {
 		for j := i - 1; s.MostBehind > 0 && s.MostBehind <= most && line[j].People.all() < s.MostBehind; j-- {
 			line[j].unheard = line[j].OnAir
 		}
+		if i > 0 {
+			markDip(line[:i], s, most)
+		}
 		most = max(most, s.People.all())
+	}
+}
+
+// markDip finds the stretches in which a part of the audience may have been cut off. When that part returns, the count and
+// the number who are behind rise together. It was then away since the count was last as high, if that was in the same time on air.
+func markDip(before []stretch, s stretch, most int64) {
+	last := before[len(before)-1]
+	returned := min(s.MostBehind-last.MostBehind, s.People.all()-last.People.all())
+	whole := last.People.all() + returned
+	if returned <= 0 || returned*returnedOneIn < whole || whole > most {
+		return
+	}
+	for i := len(before) - 1; i >= 0 && before[i].OnAir && whole-before[i].People.all() <= returned*missingOneIn; i-- {
+		if before[i].People.all() >= whole {
+			for j := i + 1; j < len(before); j++ {
+				before[j].unheard = true
+			}
+			return
+		}
+	}
+}
+
+// markUnexplained finds the silences of the source that began in a break of the records, as around a restart or a takeover.
+func markUnexplained(line []stretch) {
+	for i := 1; i < len(line); i++ {
+		last, s := line[i-1], &line[i]
+		brokeOnAir := last.OnAir && (s.run != last.run || s.from > last.to)
+		s.unexplained = !s.OnAir && !s.Ended && (brokeOnAir || last.unexplained)
 	}
 }
 

@@ -1,6 +1,12 @@
 package recap
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"umbra/internal/tree/census"
+	"umbra/lab/knownbug"
+)
 
 func TestATimeInWhichNobodyWasHeardIsUnknown(t *testing.T) {
 	book := NewBook()
@@ -35,4 +41,55 @@ func TestPeopleWhoReturnBehindShowThatTheCountLackedThem(t *testing.T) {
 	o.act(130, 150, People{Full: 100})
 	o.end(150)
 	wantIncidents(t, book.Report(nil, Window{}), "unknown 30-70 dark=0 gone=0 []; dark 70-75 dark=198 gone=0 []")
+}
+
+// watchedBy returns 10 s on air in which nothing was lost.
+func watchedBy(full, behind int64) Span {
+	return Span{Seconds: 10, OnAir: true, People: &People{Full: full, Behind: behind}, MostBehind: behind}
+}
+
+func TestAFewWhoReturnBehindShowThatTheCountLackedThem(t *testing.T) {
+	offAir := Span{Seconds: 10, People: &People{}}
+	for name, c := range map[string]struct {
+		spans   []Span
+		unknown int64
+	}{
+		"three of seven":          {[]Span{watchedBy(7, 0), watchedBy(4, 0), watchedBy(4, 0), watchedBy(4, 3)}, 20},
+		"one in ten":              {[]Span{watchedBy(990, 10), watchedBy(890, 10), watchedBy(890, 110)}, 10},
+		"an ebb and a flow":       {[]Span{watchedBy(15, 0), watchedBy(5, 0), watchedBy(14, 0), watchedBy(14, 1)}, 0},
+		"too few to make it dark": {[]Span{watchedBy(9000, 0), watchedBy(8999, 0), watchedBy(8999, 1)}, 0},
+		"others come":             {[]Span{watchedBy(6, 1), watchedBy(3, 1), watchedBy(6, 1)}, 0},
+		"those who stay lag":      {[]Span{watchedBy(7, 0), watchedBy(4, 0), watchedBy(1, 3)}, 0},
+		"the audience grows":      {[]Span{watchedBy(2, 0), watchedBy(4, 0), watchedBy(4, 3)}, 0},
+		"after a rehearsal":       {[]Span{watchedBy(9, 0), offAir, watchedBy(4, 0), watchedBy(4, 0), watchedBy(4, 1)}, 0},
+	} {
+		if got := reportOn(c.spans...).UnknownS; got != c.unknown {
+			t.Errorf("%s: %d s are unknown, want %d", name, got, c.unknown)
+		}
+	}
+}
+
+func TestALongOutageOfAFewViewersIsCountedWhole(t *testing.T) {
+	away, back := watchedBy(99, 0), watchedBy(99, 1)
+	away.Seconds, back.Sums = 60, Sums{Owed: 1000, Lost: min(60, int64(census.MostLostAtOnce))}
+	var seen error
+	if r := reportOn(watchedBy(100, 0), away, back); r.DarkS+r.UnknownS < away.Seconds {
+		seen = fmt.Errorf("one viewer missed %d s, and the report has %d s dark and %d s unknown", away.Seconds, r.DarkS, r.UnknownS)
+	}
+	knownbug.Open(t, "If the lines of a few viewers fail for long, the report counts only about 8 s of each one's loss.", seen)
+}
+
+func TestASilenceWhoseBeginningNoOriginRecordedIsUnknown(t *testing.T) {
+	live, down := watchedBy(4, 0), Span{Seconds: 10}
+	idle, ended := Span{Seconds: 10, People: live.People}, Span{Seconds: 10, People: live.People, Ended: true}
+	r := reportOn(live, down, idle, idle, live, live, idle, live)
+	wantIncidents(t, r, "unknown 10-40 dark=0 gone=0 [] restart; off-air 60-70 dark=0 gone=0 []")
+	if r.UnknownS != 30 {
+		t.Errorf("%d s are unknown", r.UnknownS)
+	}
+	for _, spans := range [][]Span{{live, idle, down, idle, live}, {live, down, ended, idle, live}} {
+		if got := reportOn(spans...).UnknownS; got != down.Seconds {
+			t.Errorf("%d s are unknown of a show that was known to be off air", got)
+		}
+	}
 }

@@ -24,8 +24,9 @@ const CAUSES = {
 };
 
 /** @param {Incident} incident */
-function whatOf({ kind, dark_s: dark, owed_s: owed, audience, unheard }) {
+function whatOf({ kind, dark_s: dark, owed_s: owed, audience, unheard, unexplained }) {
   if (kind === "unknown" && unheard) return "Not known. The origin heard from nobody, or from only a part of the audience.";
+  if (kind === "unknown" && unexplained) return "Not known. The source fell silent while no origin was recording, and may have been cut off.";
   if (kind === "unknown") return "Not known. No origin counted the audience.";
   if (kind === "parted") return "Known in part. Both origins had an audience, and only the larger one is counted.";
   if (kind === "off-air") return `Off air, with up to ${plural(audience, "person", "people")} waiting.`;
@@ -55,7 +56,7 @@ function causesOf(incident) {
 /** What to say if the origin saw no trouble then. @param {Incident} incident */
 function usualCause({ kind, ended, unheard }) {
   if (ended) return "The show had been ended.";
-  if (unheard) return "The origin's line was down, or everybody had left.";
+  if (unheard) return "The origin's line or some viewers' lines were down, or people had left.";
   return kind === "off-air" ? "The origin had no source, or the show had been ended." : "Nothing that explains it.";
 }
 

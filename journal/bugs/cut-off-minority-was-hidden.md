@@ -1,0 +1,13 @@
+# A long outage of under half of the audience was neither dark nor unknown
+
+**Found by** a tester of the report's unknown times.
+
+**How it showed.** Three of seven viewers were cut off for 25 s and missed 66 s. The report had 24 s dark and none unknown.
+
+**Cause.** A viewer that returns tells of at most 8 s. The report called the time unknown only if those who returned behind outnumbered the whole count before.
+
+**Fix.** If the count and the number behind rise together, the dip before that is unknown. A first version took any rise of 0.1%, with which one newcomer and one laggard could have made hours of an ordinary ebb unknown. Now the rise must be 5% of the audience and a third of the dip.
+
+**Test.** TestAFewWhoReturnBehindShowThatTheCountLackedThem. TestALongOutageOfAFewViewersIsCountedWhole is an expected failure for smaller parts, which only the viewers could tell of.
+
+**Cost.** In an audience of up to 20, a newcomer and a laggard in the same 5 s can make the time since somebody left unknown.
