@@ -179,6 +179,9 @@ func (v *Viewer) OwesSmall() bool {
 	return v.node.OwesSmall() || v.down.Subtree.Totals().Size >= 2*tuning.LiftingSubtree && v.node.Closed().Has(wire.OverIPv4)
 }
 
+// OwesSmallIndoors reports whether a screen that v feeds in its building needs the small picture.
+func (v *Viewer) OwesSmallIndoors() bool { return v.screen.OwesSmall() }
+
 // Retire has a small node take no more children, and ask those that it has to move where there is room. False undoes that.
 func (v *Viewer) Retire(retire bool) { v.node.Retiring = retire }
 

@@ -54,6 +54,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Chromium squeezed a picture whose pixels are not square](wide-pixels-squeezed.md)
 - [An origin threw away video from on air that it could not show](waiting-video-is-thrown-away.md)
 - [An upload of 0.5 Mbps was measured as 38](bucket-measured-as-upload.md)
+- [A far server was never let into a full tree](far-server-never-let-in.md)
 - [Viewers of a slow relay blamed their own lines for good](fast-line-called-slow.md)
 - [The full picture filled a slow line, and left no room for the small one](full-picture-fills-slow-line.md)
 - [Chromium could not share with a program whose computer had a local IPv6 prefix, or no IPv6](ipv6-stops-sharing.md)
@@ -62,10 +63,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failed server's quickest orphans took all the upload, and left the others dark](orphans-take-all-room.md)
 - [A viewer of the small picture had the wrong time, programme, state and audience](pictures-keep-what-they-know.md)
 - ["Save data" gave a viewer's place to joiners](save-data-loses-place.md)
+- [Screens that saved data each fetched a copy from outside](savers-fill-building-line.md)
+- [A search for a parent could lock itself out](search-locks-itself-out.md)
 - [In a rush, joiners waited 10 s beside a server with hundreds of free slots](servers-permits-run-out.md)
+- [The origin gave away the room of a child that had not moved](slow-move-overbooks.md)
 - [A viewer of the small picture played nothing after the origin had moved back from a spare](small-numbers-have-no-proof.md)
 - [A viewer with a full place went on showing the small picture](small-picture-never-gives-way.md)
 - [Viewers of the small picture said "ended" through the next show](small-viewer-misses-reopening.md)
+- [One screen on poor Wi-Fi kept its whole building on the small picture](weak-head-holds-building-back.md)
 - [A ZIP file of small frames cost keepers many times its size](zip-fetches-pieces-again.md)
 - [`verify` called a damaged file superseded](damage-called-superseded.md)
 - [Joiners played on room that was only predicted](admitted-on-predicted-room.md)

@@ -192,6 +192,8 @@ type Hello struct {
 	Size      uint16  // of its subtree
 	Height    uint8   // likewise
 	BestBelow Vacancy // likewise
+	// WantsSmall says that a screen in the subtree saves data, and so needs the small picture even where the full one comes.
+	WantsSmall bool
 
 	// The sender is the receiver's parent.
 	Grants bool
@@ -216,4 +218,5 @@ func (m *Hello) code(c *coder) {
 	u64(c, &m.Tips[0])
 	u64(c, &m.Tips[1])
 	c.rate(&m.Downlink)
+	c.flag(&m.WantsSmall)
 }

@@ -193,6 +193,7 @@ func (f *family) shareDoors(hasBest bool) {
 func (f *family) hello() wire.Hello {
 	s := f.s
 	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.slowUntil != 0 || s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
+	m.WantsSmall = s.choosesSmall() || s.OwesSmall()
 	for picture := range s.feeds {
 		m.Flowing[picture], m.Tips[picture] = s.feeds[picture].Flowing, s.feeds[picture].Tip
 	}

@@ -96,6 +96,6 @@ func (s *Screen) sendHellos(now unit.Instant) {
 
 // urgent reports whether a change cannot wait for the next hello. Sizes can, or each arrival would stir the whole building.
 func urgent(old, m *wire.Hello) bool {
-	return old.Asks != m.Asks || old.Grants != m.Grants || old.Heir != m.Heir || old.Flowing != m.Flowing || old.Sound != m.Sound ||
+	return old.Asks != m.Asks || old.Grants != m.Grants || old.Heir != m.Heir || old.Flowing != m.Flowing || old.Sound != m.Sound || old.WantsSmall != m.WantsSmall ||
 		old.Head.Merit != m.Head.Merit || !slices.Equal(old.Path, m.Path) || old.Doors == 0 && m.Doors > 0
 }

@@ -15,6 +15,7 @@ type Receiver interface {
 // Reception is how one picture is reaching a screen.
 type Reception struct {
 	Wanted   bool         // the screen has the picture or is trying to get it
+	Depends  bool         // the screen has been watching, and needs this picture in place of the other
 	Played   bool         // the screen has shown a second of it
 	Flowing  bool         // the screen could pass it on
 	Tip      unit.Instant // when its newest slice was signed, or zero

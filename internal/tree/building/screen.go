@@ -282,9 +282,8 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 		housed := s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
 		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred, Downlink: s.downlink}
 	}
-	// A screen that has chosen the small picture cannot expect it from a building that has the full one.
-	byItself := picture == chunk.Small && !parent.said.Flowing[chunk.Small] && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted
-	outing := s.watch.outing && (picture == chunk.Small || !parent.said.SlowLine || s.watch.lack == lacksFull || !s.feeds[chunk.Full].HasSmall)
+	byItself := picture == chunk.Small && s.watch.fetchesSmall
+	outing := s.watch.outing && (picture == chunk.Small || !parent.said.SlowLine || s.watch.lack < lacksAll || !s.feeds[chunk.Full].HasSmall)
 	stay := !outing && !byItself
 	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
@@ -296,6 +295,17 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 // Feeds reports whether a peer is one of the screen's children.
 func (s *Screen) Feeds(peer identity.ID) bool {
 	return s != nil && slices.ContainsFunc(s.family.children, func(n *neighbour) bool { return n.id == peer })
+}
+
+// choosesSmall reports whether the screen has given the full picture up, or is about to though that still comes well.
+func (s *Screen) choosesSmall() bool {
+	full, small := &s.feeds[chunk.Full], &s.feeds[chunk.Small]
+	return small.Wanted && (!full.Wanted || small.Depends && full.Healthy)
+}
+
+// OwesSmall reports whether a screen below this one needs the small picture, so that this one must fetch it too.
+func (s *Screen) OwesSmall() bool {
+	return s != nil && slices.ContainsFunc(s.family.children, func(n *neighbour) bool { return n.said.WantsSmall })
 }
 
 // LeadsBuilding reports whether a place outside would serve several screens through this one.

@@ -163,3 +163,62 @@ func FuzzHellos(f *testing.F) {
 		}
 	})
 }
+
+// The head cannot tell the building's line from its own poor Wi-Fi.
+func TestAnHeirSoonTestsALineThatTheHeadCallsSlow(t *testing.T) {
+	r, m := newScreenRig(), boastfulHead()
+	m.Head.Merit = m.Head.Merit&^wire.GetsFull | wire.GetsSmall
+	m.Flowing[chunk.Small], m.Sound, m.SlowLine, m.Heir = true, true, true, r.node.ID
+	r.getsSmall(func(unit.Instant) Reception {
+		return Reception{Wanted: true, Flowing: true, Healthy: true, Indoors: true, Parent: m.ID}
+	})
+	if wait := r.keptIn(t, m); wait > 15*time.Second {
+		t.Fatalf("it did not ask for the full picture for %v", wait)
+	}
+	r.gets.Flowing, r.gets.Healthy, r.gets.Parent = true, true, id(9)
+	r.step(m)
+	if r.Status().Fed || r.Guide(chunk.Full).Barred {
+		t.Errorf("it gets the full picture, and does not lead with it: %+v", r.Guide(chunk.Full))
+	}
+}
+
+// asksForSmall reports what the screen's last hello to a neighbour said.
+func (r *screenRig) asksForSmall(of identity.ID) (asks bool) {
+	for _, p := range r.out.take() {
+		if m := p.Msg.(*wire.Indoors); m.Hello != nil && p.Addr == wire.IndoorAddr(of) {
+			asks = m.Hello.WantsSmall
+		}
+	}
+	return asks
+}
+
+func TestAScreenThatSavesDataAsksItsBuildingFirst(t *testing.T) {
+	r, m := newScreenRig(), boastfulHead()
+	m.Flowing[chunk.Full], m.Sound, r.gets.Wanted = true, true, false
+	r.getsSmall(func(unit.Instant) Reception { return Reception{Wanted: true} })
+	for range time.Second / lookEvery {
+		r.step(m)
+	}
+	if !r.asksForSmall(m.ID) || !r.Guide(chunk.Small).StayIn {
+		t.Error("it does not wait for the building to fetch the small picture")
+	}
+	for range tuning.HeirPatience / lookEvery {
+		r.step(m)
+	}
+	if r.Guide(chunk.Small).StayIn {
+		t.Error("it goes on waiting for a parent that does not bring it")
+	}
+}
+
+func TestAScreenPassesOnItsChildsWishForTheSmallPicture(t *testing.T) {
+	r, head := newScreenRig(), boastfulHead()
+	door := newcomer(3).Self
+	child := wire.Hello{Door: door, Path: []identity.Tag{door.ID.Tag()}, Asks: true, Size: 1}
+	for _, child.WantsSmall = range []bool{true, false} {
+		r.step(head, child)
+		r.step(head, child)
+		if r.OwesSmall() != child.WantsSmall || r.asksForSmall(head.ID) != child.WantsSmall {
+			t.Errorf("it does not follow a child whose wish is %v", child.WantsSmall)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tuning"
 )
@@ -18,6 +19,11 @@ type watch struct {
 	// The screen may ask outside for what it lacks from outingAt on, for tuning.OutingLasts.
 	outingAt unit.Instant
 	outing   bool
+	retest   unit.Backoff // between an heir's tries for the full picture
+
+	// A screen that wants only the small picture fetches it by itself once its parent has lacked it for a while, since smallAt.
+	smallAt      unit.Instant
+	fetchesSmall bool
 }
 
 // lack is what a screen has to wait for.
@@ -26,6 +32,7 @@ type lack uint8
 const (
 	lacksNothing lack = iota
 	lacksFull
+	heirLacksFull
 	lacksAll
 	heirLacksAll
 )
@@ -59,6 +66,9 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0:
 		s.heir = true
 		s.family.leave(now)
+		if s.merit.Picture() == wire.GetsFull { // it was the old head's own link that was slow, and not the line
+			s.slowUntil, s.downlink = 0, 0
+		}
 	default:
 		s.judgeWait(now)
 	}
@@ -74,14 +84,23 @@ func (s *Screen) judgeWait(now unit.Instant) {
 		lacks, patience = heirLacksAll, tuning.HeirPatience
 	case !s.sound():
 		lacks, patience = lacksAll, min(2*tuning.HeirPatience*max(screens, 2), tuning.DarkPatience)
+	case full.Wanted && !full.Flowing && s.heir && s.family.parent.said.SlowLine:
+		lacks, patience = heirLacksFull, tuning.SmallPatience
 	case full.Wanted && !full.Flowing:
 		lacks, patience = lacksFull, tuning.SmallPatience*min(max(screens, 1), maxListings)
 	}
 	if lacks != w.lack || now > w.outingAt.Add(tuning.OutingLasts) {
-		if lacks != heirLacksAll {
+		// A head cannot tell a slow line from its own poor Wi-Fi. So its heir tests that soon, and then ever more seldom.
+		if lacks == heirLacksFull {
+			patience = w.retest.Next(s.rand, tuning.OutingLasts, patience)
+		} else if lacks != heirLacksAll {
 			patience = unit.Jitter(s.rand, patience)
 		}
 		w.lack, w.outingAt = lacks, now.Add(patience)
 	}
+	if w.smallAt == 0 || full.Wanted || s.family.parent.said.Flowing[chunk.Small] || !s.family.parent.said.Flowing[chunk.Full] {
+		w.smallAt = now
+	}
+	w.fetchesSmall = now.Sub(w.smallAt) > tuning.HeirPatience
 	w.outing = lacks != lacksNothing && now >= w.outingAt
 }

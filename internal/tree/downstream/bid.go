@@ -151,13 +151,22 @@ func (b *bid) hasSlot() bool {
 	case b.Intent == wire.Climb:
 		return free && b.deprived() == 0
 	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)):
-		return b.roomInNeed() > min(1, len(b.promises))
+		return b.roomInNeed()-b.slowMoves() > min(1, len(b.promises))
 	case b.Lead == 0 && !b.backlogged(now):
-		return b.roomFor(b.asker) > min(1, len(b.promises))
+		return b.roomFor(b.asker)-b.slowMoves() > min(1, len(b.promises))
 	case b.Intent >= wire.Rescue:
 		return b.unused(now) > 0 && b.Len() <= n.SafeSlots()
 	}
 	return free
+}
+
+// slowMoves counts the children that were asked to make way for a successor, and have not gone in the usual time.
+// A far one is given longer, but it may well stay, so its room is not given away meanwhile.
+func (b *bid) slowMoves() int {
+	if b.node.Account.Overdraft() == 0 || b.many() {
+		return 0
+	}
+	return b.count(func(ch *child) bool { return ch.lease.MovesSlowly(b.now) })
 }
 
 // smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.

@@ -24,7 +24,7 @@ func (cs *Children) measure() {
 	cs.measureBudget()
 	store := cs.node.Store
 	for _, ch := range cs.list {
-		ch.measureMove()
+		cs.measureMove(ch)
 		ch.lease.SetInHand(cs.mayTrail(ch) - store.Behind(ch.out.Next(store)))
 	}
 }
@@ -36,8 +36,12 @@ func (cs *Children) measureBudget() {
 	cs.node.UpdateAccount()
 }
 
-func (ch *child) measureMove() {
+// measureMove allows for the child's distance, and for that of the successor to which it is to move.
+func (cs *Children) measureMove(ch *child) {
 	ch.lease.MoveTime = tuning.MoveTime + tuning.MoveTrips*tuning.Distance(ch.link.RTT)
+	if successor := cs.holderOf(ch.lease.Successor()); successor != nil {
+		ch.lease.MoveTime += tuning.MoveTrips * tuning.Distance(successor.link.RTT)
+	}
 }
 
 // updateCredit notes how far the leaves may fall behind this node. It also lets the node fill its upload to the brim

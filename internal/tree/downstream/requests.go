@@ -73,7 +73,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		return wire.Full
 	}
 	ch := &child{link: l, rank: m.Rank, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}}
-	ch.measureMove()
+	r.children.measureMove(ch)
 	var held *ledger.Lease
 	if holder != nil {
 		held = &holder.lease

@@ -51,6 +51,7 @@ type Lease struct {
 	tallied    tally // what the account's tally has for it
 	account    *Account
 	state      State
+	enteredAt  unit.Instant // the state
 	due        unit.Instant // when the state has had its time
 	rank       Rank
 	since      unit.Instant
@@ -125,6 +126,11 @@ func (l *Lease) booked() bool {
 // Overdue reports whether the child gets only what the others leave: it was evicted and has had half its time to go, or it is a joiner that has had all of it.
 func (l *Lease) Overdue(now unit.Instant) bool {
 	return l.state == Evicted && l.Left(now) < tuning.MoveTime/2 || l.state == Pressed && l.rank.Claim == Joining && l.Left(now) <= 0
+}
+
+// MovesSlowly reports whether the child is still fed beside its successor, though it was invited longer ago than a move usually takes.
+func (l *Lease) MovesSlowly(now unit.Instant) bool {
+	return l.state == Invited && l.fed() && !l.booked() && now.Sub(l.enteredAt) > tuning.MoveTime
 }
 
 // WaitsInVain reports whether the place that the child came for has not come free in time.
@@ -240,7 +246,7 @@ func (l *Lease) End() {
 }
 
 func (l *Lease) enter(now unit.Instant, s State) {
-	l.state, l.due = s, now.Add(l.MoveTime)
+	l.state, l.enteredAt, l.due = s, now, now.Add(l.MoveTime)
 	retally(l)
 }
 

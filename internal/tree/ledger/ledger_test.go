@@ -342,3 +342,18 @@ func TestFreedRoomGoesAtOnceToAChildThatWasToldToGo(t *testing.T) {
 		t.Error("the other picture may give the room away")
 	}
 }
+
+func TestAMoveIsSlowOnceItOutlastsTheUsualTime(t *testing.T) {
+	_, a, _ := uplink(2 * unit.Mbps)
+	far := a.grant(start, viewer(1, time.Hour))
+	far.MoveTime = 3 * tuning.MoveTime
+	successor := adopt(start, far, viewer(5, time.Hour))
+	far.Invite(start)
+	late := start.Add(tuning.MoveTime + 1)
+	if far.MovesSlowly(start.Add(tuning.MoveTime)) || !far.MovesSlowly(late) {
+		t.Error("it does not turn slow at the usual time")
+	}
+	if successor.End(); far.MovesSlowly(late) {
+		t.Error("a child that is booked again would be counted twice")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
 )
 
 // audience is an origin and viewers that relay nothing, on lines without loss or delay.
@@ -75,4 +76,31 @@ func TestAViewerThatStartsToSaveDataComesBeforeJoiners(t *testing.T) {
 	if s := first.Showing(a.now); s.Picture != chunk.Small {
 		t.Errorf("it shows %+v", s)
 	}
+}
+
+// A page starts afresh when it is reloaded, or comes back from the replay of a marker.
+func TestAViewerThatComesStraightBackHasItsPlace(t *testing.T) {
+	a := &audience{home: newHomeUnder(t, fastLine, 8*unit.Mbps)}
+	first := a.join()
+	a.run(5)
+	for range 4 {
+		a.join()
+	}
+	a.run(10)
+	if s := first.Showing(a.now); s.Picture != chunk.Full || s.State != playout.Live {
+		t.Fatalf("it shows %+v", s)
+	}
+	first.Quit(a.now)
+	a.run(5)
+	cfg := first.cfg
+	cfg.Played, cfg.Seed[1] = first.Played(), 1
+	first.Viewer = NewViewer(a.now, cfg, first.line)
+	a.run(20)
+	var seen error
+	if s := first.Showing(a.now); s.State != playout.Live {
+		t.Fatalf("it shows %+v", s)
+	} else if s.Picture == chunk.Small {
+		seen = fmt.Errorf("20 s after it came back, it shows %+v", s)
+	}
+	knownbug.Open(t, "While others wait, a page that is reloaded, or that replays a marker and returns to live, loses its place in the full picture.", seen)
 }

@@ -2,12 +2,16 @@ package pictures
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
 )
 
 // expectNoDarkSecond passes a minute, and checks that the viewer played all of it.
@@ -87,4 +91,48 @@ func TestALineThatBarelyCarriesTheSmallPictureMakesUpAnOutage(t *testing.T) {
 			h.expectNoDarkSecond()
 		})
 	}
+}
+
+// requestLog is a viewer's line that notes what the viewer asks for in the full picture's tree.
+type requestLog struct {
+	eye
+	intents *[]wire.Intent
+}
+
+func (l requestLog) Send(p *wire.Packet) {
+	if m, asks := p.Msg.(*wire.Attach); asks && p.Picture == chunk.Full && m.Intent.Feeds() {
+		*l.intents = append(*l.intents, m.Intent)
+	}
+	l.eye.Send(p)
+}
+
+func TestAViewerKeepsItsClaimThroughEveryRest(t *testing.T) {
+	h := newHome(t, fastLine)
+	var intents []wire.Intent
+	h.viewer = NewViewer(h.now, h.viewer.cfg, requestLog{eye{h.below, h, chunk.Full}, &intents})
+	h.run(10)
+	h.rate, h.burst, intents = unit.Mbps, 120*time.Millisecond, nil
+	h.run(60)
+	if len(intents) < 3 || slices.Contains(intents, wire.Join) {
+		t.Errorf("it asked with the intents %v; want several tries, and none as a joiner", intents)
+	}
+}
+
+// firewall is a viewer's line that limits only UDP.
+type firewall struct{ eye }
+
+func (f firewall) AvoidUDP() { f.home.rate = fastLine }
+
+func TestAViewerTriesTCPWhereUDPIsThrottled(t *testing.T) {
+	h := newHome(t, unit.Mbps)
+	h.burst, h.queue = time.Second, time.Millisecond
+	h.viewer = NewViewer(h.now, h.viewer.cfg, firewall{eye{h.below, h, chunk.Full}})
+	h.run(40)
+	var seen error
+	if s := h.viewer.Showing(h.now); s.State != playout.Live {
+		t.Fatalf("it shows %+v", s)
+	} else if s.Picture == chunk.Small {
+		seen = fmt.Errorf("it shows %+v", s)
+	}
+	knownbug.Open(t, "Behind a firewall that holds UDP to a low rate, a viewer stays on the small picture and does not try TCP.", seen)
 }

@@ -89,7 +89,7 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 
 // joinOrLeave keeps the viewer in the small tree while it has a reason to be there, and then until its children have found other parents.
 func (v *Viewer) joinOrLeave(now unit.Instant) {
-	if v.Full.HearsOfSmall() && (v.wantsSmall(now) || v.Full.OwesSmall() && !v.Full.Narrow()) {
+	if v.Full.HearsOfSmall() && (v.wantsSmall(now) || v.Full.OwesSmallIndoors() || v.Full.OwesSmall() && !v.Full.Narrow()) {
 		v.neededAt = now
 	}
 	if v.small == nil {

@@ -45,7 +45,13 @@ func (c *claim) newcomer() bool {
 }
 
 // joiner reports whether the node must wait behind those who are watching. A viewer that has played either picture is one of those in both trees.
-func (c *claim) joiner() bool { return c.newcomer() && !c.standsIn }
+func (c *claim) joiner() bool { return c.newcomer() && !c.speaksForViewers() }
+
+// speaksForViewers reports whether somebody who has been watching depends on the node, whatever it has played itself:
+// the same viewer in the other picture, or a screen that it has been feeding indoors.
+func (c *claim) speaksForViewers() bool {
+	return c.standsIn || c.u.indoors.feeder.Len() > 0 && c.u.monitor.caughtUp && !c.u.node.Position.OnTrial
+}
 
 // StandsIn says whether the viewer has been watching and now depends on u, which gets the small picture.
 func (u *Upstream) StandsIn(standsIn bool) { u.claim.standsIn = standsIn }

@@ -50,6 +50,11 @@ func (f *finder) avoid(now unit.Instant, l *link) {
 	}
 }
 
+// forgive is for a viewer that must move and has nobody else to ask. The only place may be at a peer that failed it while coming back from an outage itself.
+func (f *finder) forgive(now unit.Instant) {
+	f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
+}
+
 // acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
 // So is one at the origin's address, which may have been avoided before the viewer knew that it had taken over.
 func (f *finder) acceptable(id identity.ID, atOrigin bool) bool {
@@ -89,9 +94,8 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 	if mustGo {
 		f.urgent, f.urgedAt, f.u.monitor.lead = true, now, 0
 	}
-	// The only place may be at a peer that failed this node while it was coming back from an outage itself.
 	if mustGo && len(f.attempts)+len(f.queue) == 0 {
-		f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
+		f.forgive(now)
 	}
 	f.consider(m.Offers...)
 	if !mustGo {
@@ -205,7 +209,7 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 	}
 	exhausted := len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) })
 	// A permit is the quickest way to the small picture. But a viewer that has been watching does not queue for one.
-	if f.intent == wire.Join && exhausted && u.claim.standsIn && u.asker.answered {
+	if f.intent == wire.Join && exhausted && u.claim.speaksForViewers() && u.asker.answered {
 		f.intent, f.retryAt = wire.Need, now
 	}
 	if f.intent == wire.Join {
@@ -221,6 +225,9 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 	}
 	if f.intent == wire.Need {
 		cutOff = true
+		if exhausted && f.farBehind(now) {
+			f.forgive(now)
+		}
 		f.seekRefuge(now)
 	}
 	if now >= f.retryAt {
@@ -300,7 +307,11 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 	}
 	n := f.u.node
 	stillFed := now.Sub(f.u.monitor.progressAt) < n.Tuning.Silence && l.feed.head > n.Store.Head()
-	if progress || (f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < tuning.CloseEnough {
+	closeEnough := tuning.CloseEnough
+	if f.intent == wire.Displaced { // the stream makes a round trip to a far successor, so that can never draw level with the old parent
+		closeEnough += tuning.Distance(l.RTT)
+	}
+	if progress || (f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < closeEnough {
 		f.adopt(now, l)
 	}
 }

@@ -33,7 +33,7 @@ func (u *Upstream) Enter(screen *building.Screen) *building.Feeder {
 func (in *indoors) Reception(now unit.Instant) building.Reception {
 	u, l := in.u, in.u.parent.link
 	r := building.Reception{
-		Wanted: !u.node.Quitting && !in.declines(), Played: u.player.Admitted(), Parent: u.parent.last.ID, Indoors: wire.IsIndoors(u.parent.last.Addr),
+		Wanted: !u.node.Quitting && !in.declines(), Depends: u.claim.standsIn, Played: u.player.Admitted(), Parent: u.parent.last.ID, Indoors: wire.IsIndoors(u.parent.last.Addr),
 		Flowing: u.monitor.flowing(now), Silent: l != nil && u.monitor.trouble == silent, Relays: u.down.Children.Len() > 0,
 		Healthy:  l != nil && u.monitor.trouble == healthy && now.Sub(u.monitor.progressAt) < tuning.StarvedAfter && u.player.Lateness(now) < tuning.TooLateToRelay,
 		Strained: u.shortfall.choked > 0 || u.shortfall.full(), Late: u.monitor.late(now), Fitted: u.shortfall.carried > 2*tuning.LevelFor,

@@ -34,7 +34,7 @@ type rest struct {
 	taken int          // rests so far
 	// saggedAt is when the viewer last gave up a line that had been sound, or zero.
 	saggedAt unit.Instant
-	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
+	// returnsTo is Join unless the viewer has played. The line is only thought to be slow, so that viewer keeps its claim to a place.
 	returnsTo wire.Intent
 	began     unit.Instant // the last rest did
 	hasSmall  bool         // the viewer can play the small picture meanwhile
@@ -59,7 +59,7 @@ func (r *rest) round(now unit.Instant) {
 	case u.node.Small(): // there is no smaller picture to turn to, and the slot costs little
 	case u.parent.link != nil && r.due(now) || r.hasSmall && r.dueForSmall(now):
 		r.began, r.returnsTo = now, wire.Join
-		if u.player.Admitted() && r.taken == 0 {
+		if u.player.Admitted() {
 			r.returnsTo = wire.Rescue
 		}
 		if u.shortfall.carried >= recoveredAfter || r.hasSmall && u.player.Admitted() && r.taken == 0 {

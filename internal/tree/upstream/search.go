@@ -204,7 +204,17 @@ func (s *search) retryDue(now unit.Instant) {
 func (s *search) proceed(now unit.Instant) unit.Instant {
 	s.dialMore(now)
 	s.askNext(now)
+	s.keepWaiting(now)
 	return s.nextDue(now)
+}
+
+// keepWaiting keeps the connections open that wait for their turn to be asked. The other end forgets one on which nothing comes.
+func (s *search) keepWaiting(now unit.Instant) {
+	for _, a := range s.attempts {
+		if l := a.link; !l.Dialling() && l.try == 0 && !l.Indoors() && now.Sub(l.SentAt) >= tuning.UnprovenTimeout/2 {
+			s.u.node.Conns.Send(now, l.Conn, &wire.Pulse{})
+		}
+	}
 }
 
 func (s *search) nextDue(now unit.Instant) unit.Instant {

@@ -112,7 +112,10 @@ func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPor
 	} else if u.monitor.trouble != silent && !u.finder.rescuing() {
 		u.monitor.alarm(now, starved)
 	}
-	u.finder.takeOffers(append([]wire.Offer{{Contact: wire.Contact{ID: origin}}}, u.parent.fallbacks.Best()...))
+	// A joiner needs a permit, and these places come with none. While it tried them, it would be off the waitlist and ask nobody.
+	if u.finder.intent != wire.Join {
+		u.finder.takeOffers(append([]wire.Offer{{Contact: wire.Contact{ID: origin}}}, u.parent.fallbacks.Best()...))
+	}
 }
 
 // followPair takes what a bulletin says of two origins, if anything.
