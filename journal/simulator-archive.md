@@ -76,8 +76,8 @@ The program has sent short datagrams first since aa8b6a2c, for that very reason,
 
 Seeds 50173 and 50289, which leave files unarchived, fail with both.
 
-That commit was taken back, because it changes the course of every run with keepers, and the tree was frozen for the large runs. With it, `starved` meets the open bug of an origin that takes one viewer too many.
-A child there had a round trip of over a second, and so was given 8.6 s to make way, where the rules allow 6 s. A bound of 2 s on what `measureMove` adds cured that run. Apply both together, and measure the archive's figures again.
+That commit was first taken back, because it changes the course of every run with keepers, and the tree was frozen for the large runs. With it, `starved` meets the open bug of an origin that takes one viewer too many.
+A child there had a round trip of over a second, and so was given 8.6 s to make way, where the rules allow 6 s. A bound of 2 s on what `measureMove` adds cured that run. It is now back, with [another cure](bugs/slow-move-overbooks.md).
 
 ## Too few keepers
 

@@ -33,11 +33,10 @@ func (c *Checker) judgeEvictions() {
 
 // placeFor returns one of the places that could have taken the child at any time in its search, or NoProc.
 // A child that has gone by itself has lost nothing, and a slot under a rival origin is no place.
-// No search can try every relay of a large audience, or reach any while the child's own line is frozen.
-// In those cases only an eviction that cost the child a second is judged.
+// No search can try every relay of a large audience, so there only an eviction that cost the child a second is judged.
 func (c *Checker) placeFor(e eviction, from *process, picture chunk.Picture, places []*process) ProcID {
 	child, search := c.procs[e.child], span{e.at - tuning.MoveTime, e.at}
-	if child.trackOf(picture).parentAt(e.at) != from.id || !child.wasSound(search) || !c.cost(e, picture) && (c.stalled(e.child, search) || c.audienceIsLarge(e.at)) {
+	if child.trackOf(picture).parentAt(e.at) != from.id || !child.wasSound(search) || !c.cost(e, picture) && c.audienceIsLarge(e.at) {
 		return NoProc
 	}
 	root := c.rootOf(from, picture, e.at)
@@ -51,12 +50,6 @@ func (c *Checker) placeFor(e eviction, from *process, picture chunk.Picture, pla
 		}
 	}
 	return NoProc
-}
-
-// stalled reports whether a process's line was frozen for most of a span.
-func (c *Checker) stalled(id ProcID, during span) bool {
-	stalls := c.hosts[c.lineOf(id)].stalls
-	return stalls != nil && stalls(during.from, during.to) > (during.to-during.from)/2
 }
 
 func (c *Checker) audienceIsLarge(at time.Duration) bool {

@@ -2,7 +2,6 @@ package check
 
 import (
 	"testing"
-	"time"
 
 	"umbra/lab/invariant"
 )
@@ -23,21 +22,11 @@ func TestAnEvictionPassesOnlyIfNoOtherPlaceExisted(t *testing.T) {
 			r.Observe(Observation{Kind: SawEviction, Proc: relay, At: at(20), Child: child})
 		}
 	}
-	// frozenFor has the child's line frozen for so many seconds of its search, beside a slot that is free throughout.
-	frozenFor := func(seconds float64) func(run) {
-		return func(r run) {
-			evict(10, 30, false)(r)
-			child := ProcID(len(r.procs) - 2)
-			r.Stalls(r.lineOf(child), func(_, _ time.Duration) time.Duration { return at(seconds) })
-		}
-	}
 	for _, record := range []recordCase{
 		{"a slot was free throughout", invariant.SentAway, evict(10, 30, false)},
 		{"it was taken during the search", "", evict(10, 18, false)},
 		{"it came free only at the end", "", evict(19, 30, false)},
-		{"the child's line had a hiccup", invariant.SentAway, frozenFor(1)},
-		{"it was frozen for most of the search", "", frozenFor(2)},
-		{"the slot was below the child", "", evict(10, 30, true)},
+		{"it was below the child", "", evict(10, 30, true)},
 	} {
 		t.Run(record.name, func(t *testing.T) { record.judge(t, newRun()) })
 	}

@@ -243,12 +243,3 @@ func TestABrokenRelayIsFoundAndASoundOneIsNot(t *testing.T) {
 		})
 	}
 }
-
-func TestARelayThatHasMovedIndoorsHasNoRoomForOthers(t *testing.T) {
-	r := newRelay()
-	before := r.watch.Room()
-	r.watch.Sent(r.now, &wire.Packet{Addr: wire.IndoorAddr(peer(5)), Msg: &wire.Report{Summary: &wire.Summary{}}})
-	if after := r.watch.Room(); before != 4 || after != 0 {
-		t.Errorf("it had room for %d, and indoors for %d", before, after)
-	}
-}

@@ -119,9 +119,6 @@ func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
 // Sent takes a packet that the node has sent.
 func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	if wire.IsIndoors(p.Addr) {
-		if _, fedIndoors := p.Msg.(*wire.Report); fedIndoors { // its slots are then offered to nobody outside
-			w.room = 0
-		}
 		return
 	}
 	switch m := p.Msg.(type) {

@@ -76,22 +76,6 @@ func (l *Line) ReleaseUp(at time.Duration) time.Duration { return l.release(0, a
 // ReleaseDown returns when what has left the downlink at a time gets to the host.
 func (l *Line) ReleaseDown(at time.Duration) time.Duration { return l.release(1, at) }
 
-// StallTimes returns a function that says for how long a new line will be frozen between two times.
-// It returns nil if the line never stalls.
-func (l *Line) StallTimes() func(from, to time.Duration) time.Duration {
-	if l.stalls == nil {
-		return nil
-	}
-	first := l.stalls[0]
-	return func(from, to time.Duration) (frozen time.Duration) {
-		c := first
-		for c.advance(max(from, c.to)); c.from < to; c.advance(c.to) {
-			frozen += min(c.to, to) - max(c.from, from)
-		}
-		return frozen
-	}
-}
-
 // stallClock steps through a line's stalls. Each direction has a copy, because
 // each asks in its own time order.
 type stallClock struct {
@@ -100,20 +84,15 @@ type stallClock struct {
 	dice     dice
 }
 
-// advance moves on to the first stall that ends after a time.
-func (c *stallClock) advance(at time.Duration) {
-	for c.to <= at {
-		c.from = c.to + c.dice.between(c.Every)
-		c.to = c.from + c.dice.between(c.For)
-	}
-}
-
 func (l *Line) release(direction int, at time.Duration) time.Duration {
 	if l.stalls == nil {
 		return at
 	}
 	c := &l.stalls[direction]
-	c.advance(at)
+	for c.to <= at {
+		c.from = c.to + c.dice.between(c.Every)
+		c.to = c.from + c.dice.between(c.For)
+	}
 	if at >= c.from {
 		return c.to
 	}

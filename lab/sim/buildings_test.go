@@ -90,7 +90,7 @@ func TestABuildingSharesOneCopy(t *testing.T) {
 		"five schools have one address": {servers: 2, crowd: `kind = "browser", count = 100, per_line = 20, per_address = 100, download_mbps = 10, arrive_s = [10, 30]`, expect: oneCopy},
 		"laptops feed phones": {
 			crowd:  `kind = "browser", phones = 0.75, count = 40, per_line = 40, download_mbps = 20, arrive_s = [10, 30]`,
-			expect: []string{"lost <= 0", "copies_per_building.max <= 2"},
+			expect: []string{"lost <= 0", "copies_per_building.max <= 1.5"},
 		},
 		"IPv6 needs no multicast": {crowd: room + `, lan = "no-multicast", family = "dual"`, expect: oneCopy},
 		"the line carries only the small picture": {
@@ -124,11 +124,10 @@ func TestScreensThatAreKeptApartShareTheLineAsSmallPictures(t *testing.T) {
 	skipUnderRace(t)
 	for crowd, limit := range map[string]string{
 		`count = 30, per_line = 30, download_mbps = 20, lan = "apart"`:        "dark_share <= 0.02",
-		`count = 60, per_line = 60, download_mbps = 10, lan = "no-multicast"`: "dark_share <= 0.72",
+		`count = 60, per_line = 60, download_mbps = 10, lan = "no-multicast"`: "dark_share <= 0.68",
 	} {
 		s := buildings{servers: 2, small: true, crowd: `kind = "browser", arrive_s = [10, 30], ` + crowd, expect: []string{limit}}.scenario(t)
 		s.MeasureFrom, s.Duration = 60, 120
-		s.FiguresOnlyReported = true // a full line loses counts too
 		requireLimits(t, play(t, s, Options{Workers: 1}))
 	}
 }

@@ -33,7 +33,7 @@ func TestQueuedViewersPlayTheSmallPicture(t *testing.T) {
 		more   string
 		limits []string
 	}{
-		"from upload that makes no full slot": {"", []string{"dark == 0", "lost_share >= 0.67", "lost_admitted == 0", "switches_per_viewer_min <= 0.1"}},
+		"from upload that makes no full slot": {"", []string{"dark == 0", "lost_share >= 0.67", "lost_admitted == 0", "switches_per_viewer_min == 0"}},
 		"and move up when a server comes": {`
 			[[crowd]]
 			count = 1

@@ -114,7 +114,6 @@ func (s *simulation) AddHost(spec director.Host) {
 	first := s.host(spec.Line)
 	if first == h {
 		h.ownLine = netmodel.NewLine(s.actAt, spec.UploadMbps, spec.DownloadMbps, spec.Quality, s.seed64(seedLoss, int(spec.ID)))
-		s.checker.Stalls(spec.ID, h.ownLine.StallTimes())
 	}
 	h.line, h.shard, h.place, h.onLine = &first.ownLine, first.shard, first.place, uint8(len(first.household))
 	first.household = append(first.household, h)

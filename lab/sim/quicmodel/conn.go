@@ -31,7 +31,7 @@ type conn struct {
 	err    error // why it ended
 	due    time.Duration
 	heard  time.Duration
-	inLine int // datagrams that wait for the budget
+	queued []*Datagram // they wait for the budget
 
 	// Until it is open, greeting is sent again at greetAt.
 	open             bool

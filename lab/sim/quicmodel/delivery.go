@@ -97,7 +97,7 @@ func (c *conn) send(now time.Duration) (next time.Duration) {
 		c.flight, c.timeouts = slices.Delete(c.flight, 0, 1), c.timeouts+1
 		c.emit(now, oldest)
 	}
-	for c.inLine < sendQueue && len(c.flight) < int(c.window) && len(c.lost)+len(c.control)+len(c.writers) > 0 {
+	for len(c.queued) < sendQueue && len(c.flight) < int(c.window) && len(c.lost)+len(c.control)+len(c.writers) > 0 {
 		if now < c.paceAt {
 			next = min(next, c.paceAt)
 			break

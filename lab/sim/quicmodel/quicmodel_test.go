@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
-	"umbra/lab/knownbug"
 	"umbra/lab/sim/coop"
 )
 
@@ -225,11 +223,7 @@ func TestAShortAnswerPassesBulkThatWaitsForTheBudget(t *testing.T) {
 	})
 	p.do(func(ctx context.Context) { task.Sleep(ctx, 3*time.Second) })
 	took, err := p.call(identity.Key{}, make([]byte, 200))
-	if err != nil || len(busy.stack.line) == 0 {
-		t.Fatalf("%d datagrams wait, and the call gave %v", len(busy.stack.line), err)
+	if err != nil || took > 3*oneWay || len(busy.stack.long) == 0 {
+		t.Errorf("the call took %v, beside %d connections with bulk: %v", took, len(busy.stack.long), err)
 	}
-	if took > 3*oneWay {
-		err = fmt.Errorf("the call took %v", took)
-	}
-	knownbug.Open(t, "In the simulator, a busy keeper's answers wait behind its uploads, so seconds can stay unarchived.", err)
 }

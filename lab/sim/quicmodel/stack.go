@@ -41,21 +41,15 @@ type Stack struct {
 	due     time.Duration // no later than that of any connection
 
 	// The socket that live traffic shares sends within a budget, in turn.
-	budget  socket.Budget
-	line    []waiting
-	lineDue time.Duration
-	charged int
+	budget      socket.Budget
+	short, long []waiting
+	lineDue     time.Duration
+	charged     int
 }
 
 type connID struct {
 	number  uint64
 	dialled bool // by this end
-}
-
-type waiting struct {
-	conn  *conn
-	d     *Datagram
-	since time.Duration
 }
 
 // NewStack has no socket yet.
@@ -148,7 +142,7 @@ func (s *Stack) Due() time.Duration { return min(s.due, s.lineDue) }
 func (s *Stack) Advance() {
 	now := s.host.Now()
 	if s.lineDue <= now {
-		s.serveLine(now)
+		s.serveLines(now)
 	}
 	if s.due > now {
 		return
@@ -165,7 +159,7 @@ func (s *Stack) Advance() {
 
 // Limit sets the bytes a second that the shared socket may send.
 func (s *Stack) Limit(bytesPerSecond float64) {
-	if s.budget.Set(s.host.Now(), bytesPerSecond) && len(s.line) > 0 {
+	if s.budget.Set(s.host.Now(), bytesPerSecond) && len(s.short)+len(s.long) > 0 {
 		s.lineDue = s.host.Now()
 	}
 }
@@ -174,42 +168,4 @@ func (s *Stack) Limit(bytesPerSecond float64) {
 func (s *Stack) TakeSent() (bytes int) {
 	bytes, s.charged = s.charged, 0
 	return bytes
-}
-
-// put sends a datagram, behind the connection's others.
-func (c *conn) put(d *Datagram) {
-	s, now := c.socket.stack, c.socket.stack.host.Now()
-	switch cost := socket.Cost(d.Size, 1); {
-	case !c.socket.shared:
-	case c.inLine == 0 && s.budget.TakeSmall(now, d.Size, cost), len(s.line) == 0 && s.budget.Take(now, cost) == 0:
-		s.charged += cost
-	default:
-		if c.inLine, s.line = c.inLine+1, append(s.line, waiting{c, d, now}); len(s.line) == 1 {
-			s.lineDue = now
-		}
-		return
-	}
-	c.leave(d)
-}
-
-func (c *conn) leave(d *Datagram) {
-	if k := c.socket; k.stack.sockets[k.port] == k {
-		k.stack.host.Send(k.port, c.peer.Addr, d)
-	}
-}
-
-func (s *Stack) serveLine(now time.Duration) {
-	for s.lineDue = Never; len(s.line) > 0; s.line = s.line[1:] {
-		w := s.line[0]
-		if giveUp, cost := w.since+socket.MaxQUICWait, socket.Cost(w.d.Size, 1); now < giveUp {
-			if wait := s.budget.Take(now, cost); wait > 0 {
-				s.lineDue = min(now+wait, giveUp)
-				return
-			}
-			s.charged += cost
-			w.conn.leave(w.d)
-		}
-		w.conn.inLine--
-		w.conn.wake()
-	}
 }
