@@ -137,7 +137,8 @@ func (s *Screen) staggered(d time.Duration) time.Duration {
 func (s *Screen) press(now unit.Instant, picture chunk.Picture, passed time.Duration) {
 	c, f := &s.crowding, &s.feeds[picture]
 	sh, small, sure := &c.shares[picture], picture == chunk.Small, now < c.sureUntil[picture]
-	settled := now.Sub(sh.since) > tuning.SettledAfter || small && (f.Played || s.feeds[chunk.Full].Played)
+	watching := small && sh.backoff == 0 && (f.Played || s.feeds[chunk.Full].Played) // one that has had to give up is a newcomer again
+	settled := now.Sub(sh.since) > tuning.SettledAfter || watching
 	takesBoth := c.shares[chunk.Full].since != 0 && c.shares[chunk.Small].since != 0
 	queued := f.Strained && (small || c.signs > 0) && (now < c.sureUntil[chunk.Small] || sure && !settled && sh.backoff != 0)
 	if !f.Choked && !queued || small && (takesBoth || settled && !f.Late) {

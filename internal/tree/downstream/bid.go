@@ -92,7 +92,7 @@ func (b *bid) fellowOrphan() *child {
 	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || !b.twin.mayLook(b.now) {
 		return nil
 	}
-	if own := b.twin.named(b.asker.ID); own != nil && own.staying() && own.rank.Size <= 1 {
+	if own := b.twin.named(b.asker.ID); own != nil && own.staying() && own.settled() && own.rank.Size <= 1 {
 		return own
 	}
 	return b.twin.firstToGo(func(ch *child) bool {
