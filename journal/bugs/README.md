@@ -26,6 +26,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Lines for copies of one server could outgrow the list's bound](servers-list-outgrows-bound.md)
 - [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)
 - [On a busy computer, a chunk that ffmpeg had encoded counted as a failure](small-output-read-late.md)
+- [The small picture flooded a line that only just carried it](small-picture-floods-narrow-line.md)
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)

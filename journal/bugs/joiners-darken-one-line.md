@@ -6,7 +6,7 @@
 
 **Cause.** Parents slowed the small picture as much as the full one. A screen that had just fallen to the small picture counted as a newcomer there, so it was the first to give that up too.
 
-**Fix.** A parent never slows a small child below 1.5 times its rate. A screen that has played either picture counts as settled, until it has had to give the small one up. Without that exception, 60 screens on 10 Mbps were dark for 69% of their seconds, and with it for 58%.
+**Fix.** While too little reaches a small child, its parent does not slow it below 1.5 times its rate. The table is from before [that condition](small-picture-floods-narrow-line.md). A screen that has played either picture counts as settled, until it has had to give the small one up. Without that exception, 60 screens on 10 Mbps were dark for 69% of their seconds, and with it for 58%.
 
 | Dark seconds after admission, on eight seeds | 14 phones on 8 Mbps | 30 on 15 | 30 on 7 |
 | --- | --- | --- | --- |

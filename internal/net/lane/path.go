@@ -54,8 +54,8 @@ const (
 type Path struct {
 	// Host is the child's public address, as wire.HostOf gives it.
 	Host netip.Prefix
-	// KeepsPace is for a child of the small picture, which has nothing smaller to turn to. It is never slowed below pacedSpeed,
-	// so on a line that both pictures have filled, it is the full one that gives way.
+	// KeepsPace is for a child of the small picture, which has nothing smaller to turn to. While too little reaches it, it is not slowed below
+	// pacedSpeed. So on a line that both pictures have filled, it is the full one that gives way.
 	KeepsPace bool
 	// narrow says that the child came knowing that its own downlink has been full.
 	narrow bool
@@ -189,7 +189,7 @@ func (p *Path) Slow(stream unit.Rate) {
 	p.holdUntil = p.lastAt.Add(cutShowsIn)
 	least := stream.Times(wholeSpeed)
 	switch {
-	case p.KeepsPace:
+	case p.KeepsPace && p.arriving() < stream:
 		least = stream.Times(pacedSpeed)
 	case p.limit == 0:
 	case p.othersQueue:

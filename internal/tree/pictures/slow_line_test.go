@@ -136,3 +136,15 @@ func TestAViewerTriesTCPWhereUDPIsThrottled(t *testing.T) {
 	}
 	knownbug.Open(t, "Behind a firewall that holds UDP to a low rate, a viewer stays on the small picture and does not try TCP.", seen)
 }
+
+func TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt(t *testing.T) {
+	for _, rate := range []unit.Rate{350 * unit.Kbps, 360 * unit.Kbps, 370 * unit.Kbps} {
+		t.Run(fmt.Sprint(rate.InMbps(), " Mbps"), func(t *testing.T) {
+			h := newSaver(t)
+			h.rate, h.queue, h.cutsSmall = rate, 500*time.Millisecond, true
+			h.run(2)
+			h.cutsSmall = false
+			h.expectNoDarkSecond()
+		})
+	}
+}
