@@ -64,6 +64,7 @@ func (sw *switcher) picture(in *input, s shot) {
 	defer sw.mu.Unlock()
 	in.recent.add(s)
 	if sw.onAir.Load() == in {
+		in.recent.take(func() {})
 		sw.write(s)
 	} else if sw.isNext(in, s) {
 		sw.cutTo(in)
@@ -89,10 +90,10 @@ func (sw *switcher) mayStandIn(in, stopped *input) bool {
 	return !shared && !in.pulse.falters()
 }
 
-// cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago. The caller holds mu.
+// cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago, or has been on air. The caller holds mu.
 func (sw *switcher) cutTo(in *input) bool {
 	old := sw.onAir.Load()
-	shots := in.recent.sinceKeyframe(func() { sw.onAir.Store(in) })
+	shots := in.recent.take(func() { sw.onAir.Store(in) })
 	if shots == nil {
 		return false
 	}
@@ -172,11 +173,11 @@ func (sw *switcher) failOver(failed *input) {
 // mostKept bounds the pictures since a keyframe that an input keeps. The stream's budget could not take more at once.
 const mostKept = longestGOP
 
-// recentShots is an input's pictures since its last keyframe.
+// recentShots is an input's pictures since its last keyframe, as long as none of them has been on air. So no picture goes on air twice.
 type recentShots struct {
 	mu       sync.Mutex
 	keyframe shot
-	shots    []shot // starts with keyframe; nil if that is more than mostKept ago
+	shots    []shot // starts with keyframe; nil if that has been on air, or is more than mostKept ago
 }
 
 func (r *recentShots) add(s shot) { r.addInReserve(s, func() bool { return true }) }
@@ -202,14 +203,15 @@ func (r *recentShots) addInReserve(s shot, inReserve func() bool) bool {
 // maxKeptShots bounds them for an encoder whose clock stands still.
 const maxKeptShots = 600
 
-// sinceKeyframe returns the pictures, and if there are any calls taken before another can be added.
-func (r *recentShots) sinceKeyframe(taken func()) []shot {
+// take removes and returns the pictures, and if there are any calls taken before another can be added.
+func (r *recentShots) take(taken func()) (shots []shot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.shots != nil {
 		taken()
 	}
-	return slices.Clone(r.shots)
+	shots, r.shots = r.shots, nil
+	return shots
 }
 
 func (r *recentShots) lastKeyframe() shot {

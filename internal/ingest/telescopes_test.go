@@ -189,3 +189,33 @@ func TestTelescopesTakeTheOrderThatTheyAreGiven(t *testing.T) {
 		t.Errorf("they are %+v", list)
 	}
 }
+
+// The operator cuts to another telescope, which fails before the first has had its next keyframe.
+func TestATelescopeThatSoonReturnsRepeatsNoPicture(t *testing.T) {
+	for wait := 3 * time.Second; wait < 7*time.Second; wait += 430 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			a, b := r.telescope("a", 120), r.telescope("b", 15)
+			time.Sleep(wait)
+			if err := r.Cut("b"); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(600 * time.Millisecond)
+			b.stalled.Store(true)
+			time.Sleep(5 * time.Second)
+			r.finishTelescopes(a, b)
+			if got := r.running(); got != "aba" {
+				t.Fatalf("after %v, the stream showed %s", wait, got)
+			}
+			var reached time.Time
+			for i, c := range r.contents() {
+				if made := r.made()[i].start.Made; bytes.HasSuffix(c.Video[0].Data, []byte("a")) {
+					if made.Before(reached) {
+						t.Errorf("after %v, it goes back by %v", wait, reached.Sub(made))
+					}
+					reached = made.Add((c.Video[len(c.Video)-1].DTS - c.Video[0].DTS).Duration())
+				}
+			}
+		})
+	}
+}
