@@ -21,8 +21,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)
 - [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)
 - [The replay did not say that seconds might be from off air](replay-silent-about-doubtful-seconds.md)
+- [A sender in reserve exited with 1 after a plain end](reserve-fails-at-the-end.md)
 - [A gateway at its cap went on serving its small playlist, and an old end](resting-gateway-stale.md)
 - [A gateway that came back between keyframes gave a short or old playlist](returning-gateway-short-list.md)
+- [A telescope that soon came back on air repeated its pictures](returning-telescope-repeats-pictures.md)
 - [Lines for copies of one server could outgrow the list's bound](servers-list-outgrows-bound.md)
 - [Long exposures never reached viewers of the thinned picture](small-exposure-too-large.md)
 - [On a busy computer, a chunk that ffmpeg had encoded counted as a failure](small-output-read-late.md)

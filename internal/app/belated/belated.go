@@ -26,6 +26,8 @@ import (
 const (
 	// settledAfter is how long the director may take to note that a telescope has gone on air.
 	settledAfter = 3 * time.Second
+	// cutByEnd is how long before an end the chunk that it falls into may have begun. The show stops before that chunk, which leaves no hole to fill.
+	cutByEnd = 1500 * time.Millisecond
 	// toldWithin is how long an origin that does not answer may take to give a decision to keepers.
 	toldWithin = 10 * time.Second
 )
@@ -216,10 +218,12 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 }
 
 func (j judge) needAt(at unit.Instant) need {
+	now := j.node.Date(j.local)
+	endedSince := slices.ContainsFunc(j.offAir, func(off offair.Stretch) bool { return off.From > at && now.Sub(off.From) > settledAfter })
 	switch had, known := j.archive.HadPicture(at); {
-	case had:
+	case had || j.offAir.Touch(at, cutByEnd):
 		return needless
-	case known || j.node.Date(j.local).Sub(at) > media.MaxSpan.Duration(): // no exposure lasts longer
+	case known || endedSince || now.Sub(at) > media.MaxSpan.Duration(): // no exposure lasts longer
 		return needed
 	}
 	return tooSoon

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/app/director"
+	"umbra/internal/archive"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
@@ -53,6 +54,32 @@ func TestALateSecondIsWantedOnlyIfItWasSurelyOnAir(t *testing.T) {
 		}
 		if got := fateOnAir(nil, c.second, first, last); got != sent.Wanted {
 			t.Errorf("%s: in a show that was never ended, its fate is %d", name, got)
+		}
+	}
+}
+
+// picturesUntil is a show whose last whole chunk ends at some time.
+type picturesUntil struct {
+	archive.SentSeconds
+	end unit.Instant
+}
+
+func (p picturesUntil) HadPicture(at unit.Instant) (had, known bool) { return at < p.end, at < p.end }
+
+func TestAReserveLearnsSoonAfterAnEndWhetherItIsNeeded(t *testing.T) {
+	const ended = 20e9
+	for name, c := range map[string]struct {
+		picturesEnd, at, now unit.Instant
+		want                 need
+	}{
+		"beside the chunk that the end fell into": {19.2e9, 19.6e9, 24e9, needless},
+		"the same, long afterwards":               {19.2e9, 19.6e9, 90e9, needless},
+		"in a hole before the end":                {14e9, 16e9, 24e9, needed},
+		"while a chunk may be on its way":         {14e9, 16e9, 21e9, tooSoon},
+	} {
+		j := judge{node: new(failover.Broadcaster), local: c.now, archive: picturesUntil{end: c.picturesEnd}, offAir: offair.Stretches{{From: ended, To: unit.Never}}}
+		if got := j.needAt(c.at); got != c.want {
+			t.Errorf("%s: the need is %d, not %d", name, got, c.want)
 		}
 	}
 }
