@@ -33,6 +33,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)
 - [A sender with nothing left exited before it had said so](rerun-settles-no-debt.md)
+- [A standby archives seconds of a telescope that was never on air](standby-archives-a-reserve.md)
 - [The origin that stood by brought a settled debt back](standby-revives-a-debt.md)
 - [A note to turn the picture squeezed the small one](small-picture-turned.md)
 - [A restored copy said that nothing was lost](copy-says-nothing-was-lost.md)
