@@ -14,9 +14,9 @@ import (
 )
 
 // wget and rclone do not say which version of a name they have a part of. So a peer remembers which it last began to give them.
-// rclone fetches the parts of a large file in any order, but lists the file before each try. So for rclone a listing counts as a beginning.
+// rclone fetches the parts of a large file in any order, but lists the file before each try. So one that has been given nothing may begin anywhere in the version that it has listed.
 
-// maxTransfers take about 10 MB.
+// maxTransfers take about 15 MB.
 const maxTransfers = 1 << 16
 
 var errMayBeOtherVersion = failure{http.StatusConflict, errors.New("this name has had other bytes, so your part may be of another version: fetch the file from its start")}
@@ -26,6 +26,8 @@ type transfer struct {
 	hash         [sha256.Size]byte
 	began, ended time.Time
 	brokeOff     bool
+	// listed is the corrected version that rclone has been told of since.
+	listed [sha256.Size]byte
 }
 
 // mayHaveDated reports whether a file with that date may be what the transfer left when it broke off. wget gives a file
@@ -55,38 +57,48 @@ func (ts *transfers) of(r *http.Request, item catalogue.Item) (transfer, bool) {
 
 // serve calls send, unless a mirroring tool asks for a part of a file whose other parts it may have from another version.
 func (ts *transfers) serve(r *http.Request, item catalogue.Item, send func() error) error {
-	switch _, same := ts.of(r, item); {
+	last, same := ts.of(r, item)
+	ranges, onlyListed := r.Header.Get("Range"), last.began.IsZero() && last.listed == item.Hash
+	switch {
 	case !isWget(r) && !isRclone(r):
 	case r.Method != http.MethodGet:
 		ts.noteListed(r, r.URL.Path, item)
-	case r.Header.Get("Range") == "" || isWget(r) && firstByte(r.Header.Get("Range"), math.MaxInt64) == 0:
-		defer ts.begin(r, r.URL.Path, item)()
-	case item.ReplacedAt != 0 && !same && r.Header.Get("If-Range") == "":
+	case ranges == "" || isWget(r) && firstByte(ranges, math.MaxInt64) == 0:
+		defer ts.begin(r, item)()
+	case item.ReplacedAt != 0 && !same && !onlyListed && r.Header.Get("If-Range") == "":
+		ts.change(transferKey(r, r.URL.Path), func(t *transfer) { *t = transfer{} }) // rclone now drops its parts, and lists the file again
 		return errMayBeOtherVersion
+	case isRclone(r):
+		defer ts.begin(r, item)()
 	}
 	return send()
 }
 
-// noteListed lets rclone fetch any part of the version that it is being told of.
+// noteListed leaves the note of an earlier download as it is, since the rclone that lists may be another at that address.
 func (ts *transfers) noteListed(r *http.Request, path string, item catalogue.Item) {
 	if isRclone(r) && item.ReplacedAt != 0 {
-		ts.begin(r, path, item)()
+		ts.change(transferKey(r, path), func(t *transfer) { t.listed = item.Hash })
 	}
 }
 
-func (ts *transfers) begin(r *http.Request, path string, item catalogue.Item) (end func()) {
-	key, t := transferKey(r, path), transfer{hash: item.Hash, began: time.Now()}
+func (ts *transfers) begin(r *http.Request, item catalogue.Item) (end func()) {
+	key, began := transferKey(r, r.URL.Path), time.Now()
+	ts.change(key, func(t *transfer) { *t = transfer{hash: item.Hash, began: began} })
+	return func() {
+		ts.change(key, func(t *transfer) {
+			if t.began.Equal(began) {
+				t.ended, t.brokeOff = time.Now(), r.Context().Err() != nil
+			}
+		})
+	}
+}
+
+func (ts *transfers) change(key uint64, edit func(*transfer)) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if ts.latest == nil || len(ts.latest) == maxTransfers {
+	t := ts.latest[key]
+	if edit(&t); ts.latest == nil || len(ts.latest) == maxTransfers {
 		ts.latest = map[uint64]transfer{}
 	}
 	ts.latest[key] = t
-	return func() {
-		ts.mu.Lock()
-		defer ts.mu.Unlock()
-		if ts.latest[key] == t {
-			ts.latest[key] = transfer{t.hash, t.began, time.Now(), r.Context().Err() != nil}
-		}
-	}
 }

@@ -82,3 +82,20 @@ func TestWgetMendsItsShortFileAfterThePeerHasRestarted(t *testing.T) {
 	}
 	knownbug.Open(t, "While the list is not current, wget cannot mend a file that it left short before the peer restarted.", seen)
 }
+
+func TestTwoDownloadsAtOneAddressAreToldApart(t *testing.T) {
+	s := newSwarm(t, 3)
+	page := s.origin.origin.Handler()
+	s.addFrame(1000)
+	s.askAsWget(page, "Range", "")
+	s.addFrame(1234)
+	s.awaitRcloneList(page, frameFolder, ">1234<")
+	s.askAsWget(page, "Range", "") // another wget
+	var seen error
+	if status := s.askAsWget(page, "Range", "bytes=500-"); status == http.StatusPartialContent {
+		seen = errors.New("the first wget gets the rest of the correction")
+	} else if status != http.StatusConflict {
+		t.Fatalf("wget gets %d", status)
+	}
+	knownbug.Open(t, "If two copies of wget or rclone at one address fetch a file while it is corrected, one that resumes can join the halves of both versions.", seen)
+}

@@ -62,6 +62,18 @@ func TestRcloneGetsAnyPartOfTheVersionThatItHasListed(t *testing.T) {
 	if status := part("bytes=0-499"); status != http.StatusConflict {
 		t.Errorf("the first part of a version that it has not listed gives %d", status)
 	}
+
+	// Another rclone at that address lists a correction while this one has a part of the old version.
+	s.awaitRcloneList(page, frameFolder, "frame.fits")
+	part("bytes=0-499")
+	s.addFrame(1234)
+	s.awaitRcloneList(page, frameFolder, ">1234<")
+	for _, want := range []int{http.StatusConflict, http.StatusPartialContent} {
+		if status := part("bytes=500-999"); status != want {
+			t.Errorf("a part gives %d, and should give %d", status, want)
+		}
+		s.awaitRcloneList(page, frameFolder, "frame.fits") // its next try
+	}
 }
 
 // hangsUp is a client that goes at the first byte of its answer.
