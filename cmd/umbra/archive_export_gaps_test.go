@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
+	"umbra/lab/knownbug"
 )
 
 func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
@@ -65,4 +67,18 @@ func TestLateNumbersMakeNoGapBesideAPlainEncodersChunks(t *testing.T) {
 			t.Errorf("%s: the gaps are %v", name, got)
 		}
 	}
+}
+
+func TestAGapBesideLateSecondsIsGivenByTheNumbersThatItLacks(t *testing.T) {
+	late := chunk.Number(3, 1)
+	written := []chain.Place{sentSecond(1, 1, false).Place(), sentSecond(late, 3, true).Place(), sentSecond(4, 4, false).Place()}
+	gaps := numbering{first: 1, last: late, clocks: chain.Clocks{}}.gaps(written)
+	if len(gaps) == 0 {
+		t.Fatal("second 2 is missing, and no gap is reported")
+	}
+	var seen error
+	if slices.ContainsFunc(gaps, func(g gap) bool { return g.to >= 4 }) {
+		seen = fmt.Errorf("second 2 is missing, and the gaps are %v", gaps)
+	}
+	knownbug.Open(t, "An export can report a short gap beside a sender's late seconds as millions of chunks.", seen)
 }
