@@ -23,6 +23,7 @@ func TestGetAndLsSayWhenTheOrderOfVersionsIsUnknown(t *testing.T) {
 	o.origin = o.origin.startAgain("--data", folderWithKeyOf(t, o.origin))
 	o.origin.data = o.origin.cmd.Args[len(o.origin.cmd.Args)-1]
 	startKeepers(t, o.origin, 3)
+	archiveText(t, "vouch", "--not-closed", "--data", o.origin.data)
 	o.add("east", map[string][]byte{"log.txt": []byte("two")})
 	for _, n := range away {
 		n.startAgain()
