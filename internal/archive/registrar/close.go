@@ -157,6 +157,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 	}
 	if len(reasons) > 0 {
 		return nil, fmt.Errorf("%s. End the broadcast, and let each of them run until it has delivered everything. "+
+			"If a sender's telescope was removed, add it again and give the sender the new key. "+
 			"If that cannot be, add %s, and what they still hold will never be archived", strings.Join(reasons, "; "), flag)
 	}
 	return debtors, nil
