@@ -11,3 +11,10 @@
 **Test.** TestAnEncoderThatRunsOnAfterTheEndOwesNeitherOrigin.
 
 **Cost.** After the end, a sender that owes something and reaches only the origin on standby is listed as silent.
+
+## It also called a true debt settled
+
+The same outside test then parted the origins during a reopening and a second end. The one on standby had seen the sender with nothing left, and went on saying so. `close` exited with 0 while that sender held 10 s of the show.
+
+The origin on standby now takes that word back as soon as the sender holds a second, and only its later guesses have the lowest serial. TestAnOriginOnStandbyTakesItsWordBackOnceTheSenderHoldsMore shows that.
+It can take nothing back if it loses the sender before that second too.

@@ -28,6 +28,7 @@ type account struct {
 	mu      sync.Mutex
 	endedAt time.Time // when this connection first saw that the show has ended, or zero while it is on air
 	offAir  bool      // the sender has nothing left from before that
+	guessed bool      // the word on its last ping was a guess
 	takenUp []uint64  // the tapes that it has asked about since its last ping
 }
 
@@ -68,14 +69,26 @@ func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, t
 	return rpc.Running, takenUp
 }
 
-func (c *connection) reportDebt(ping uplink.Ping, pong uplink.Pong) {
-	state, takenUp := c.account.notePing(ping, pong.Ended)
-	serial := int64(ping.At)
-	// A sender asks only the acting origin about its seconds, so the other cannot tell whether they are from after the end.
-	// With the lowest serial, its guess counts only for a run of which nothing else is known.
-	if pong.Ended && !pong.Acting && !ping.Undecided && (state == rpc.Running || state == rpc.Stopped) {
-		serial = 0
+// judge is notePing for either origin, and also returns the serial of its word.
+//
+// A sender asks only the acting origin about its seconds, so after an end the other can only guess that they are owed.
+// Its first guess takes back what it has said before, since it may have missed a reopening.
+// Further guesses have the lowest serial, so that they do not replace the acting origin's word.
+func (a *account) judge(ping uplink.Ping, pong uplink.Pong) (state rpc.DebtState, serial int64, takenUp []uint64) {
+	guesses := pong.Ended && !pong.Acting && !ping.Undecided && ping.Backlog.Seconds > 0
+	a.mu.Lock()
+	if !guesses || !a.guessed {
+		serial = int64(ping.At)
 	}
+	a.guessed = guesses
+	a.offAir = a.offAir && !guesses
+	a.mu.Unlock()
+	state, takenUp = a.notePing(ping, pong.Ended)
+	return state, serial, takenUp
+}
+
+func (c *connection) reportDebt(ping uplink.Ping, pong uplink.Pong) {
+	state, serial, takenUp := c.account.judge(ping, pong)
 	c.cfg.Debts.HearSender(rpc.Debt{
 		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state,
 	}, takenUp...)

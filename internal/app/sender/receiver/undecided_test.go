@@ -16,3 +16,24 @@ func TestSecondsThatWaitForTheirUserAreADebt(t *testing.T) {
 		}
 	}
 }
+
+// The show may have been reopened and ended again while this origin was cut off from the other.
+func TestAnOriginOnStandbyTakesItsWordBackOnceTheSenderHoldsMore(t *testing.T) {
+	var a account
+	standby, holding := uplink.Pong{Ended: true}, uplink.Backlog{Seconds: 10}
+	for _, want := range []struct {
+		ping   uplink.Ping
+		state  rpc.DebtState
+		serial int64
+	}{
+		{uplink.Ping{At: 1}, rpc.Running, 1},
+		{uplink.Ping{At: 2}, rpc.OffAir, 2},
+		{uplink.Ping{At: 3, Backlog: holding}, rpc.Running, 3},
+		{uplink.Ping{At: 4, Backlog: holding}, rpc.Running, 0},
+		{uplink.Ping{At: 5, Backlog: holding, Leaving: true}, rpc.Stopped, 0},
+	} {
+		if state, serial, _ := a.judge(want.ping, standby); state != want.state || serial != want.serial {
+			t.Errorf("its word has the state %v and the serial %d, and should be %+v", state, serial, want)
+		}
+	}
+}
