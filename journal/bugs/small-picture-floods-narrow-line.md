@@ -10,4 +10,6 @@
 
 **Cost.** On four seeds, 14 phones on one line of 8 Mbps have 6 dark seconds in place of 1.
 
+**What stays open.** That cures the test's lines of 0.35 Mbps and more. On the real programs, at 0.33 to 0.35 Mbps, one run still had 11 dark seconds on six viewers, and another 52 on eight. TestALineWithAlmostNothingToSpareMakesUpAShortOutage is expected to fail. Its line, which has a short queue, loses seconds without the floor too. The floor stays, because without it a shared line darkens far more viewers.
+
 **Test.** TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt.

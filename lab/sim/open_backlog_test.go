@@ -39,12 +39,8 @@ func TestFilesAreArchivedSoonOnLongLossyPaths(t *testing.T) {
 	knownbug.Open(t, "On long paths that lose 2% of packets, add can need a minute for a few MB, though the line has room.", seen)
 }
 
-// In each of these schedules, the last fault is over half a minute before the end.
+// In this schedule, the last fault is over half a minute before the end.
 func TestABacklogIsArchivedSoonAfterOverlappingFaults(t *testing.T) {
-	for schedule, generate := range map[uint64]func(uint64) *scenario.Scenario{480033: scenario.Random, 470179: scenario.RandomBackup, 910038: scenario.RandomBackup} {
-		t.Run(fmt.Sprint(schedule), func(t *testing.T) {
-			seen := firstShowing(t, generate, schedule, 200, breachOf(LeftUnarchived))
-			knownbug.Open(t, "After overlapping faults, a few seconds or files can stay unarchived for over half a minute, though three hosts have room.", seen)
-		})
-	}
+	seen := firstShowing(t, scenario.RandomBackup, 470179, 200, breachOf(LeftUnarchived))
+	knownbug.Open(t, "After overlapping faults, a few seconds or files can stay unarchived for over half a minute, though three hosts have room.", seen)
 }

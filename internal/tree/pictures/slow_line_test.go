@@ -2,6 +2,7 @@ package pictures
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -147,4 +148,21 @@ func TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt(t *testing.T) {
 			h.expectNoDarkSecond()
 		})
 	}
+}
+
+func TestALineWithAlmostNothingToSpareMakesUpAShortOutage(t *testing.T) {
+	h := newSaver(t)
+	h.rate, h.queue, h.cutsSmall = 335*unit.Kbps, 200*time.Millisecond, true
+	h.run(1)
+	h.cutsSmall = false
+	h.run(80)
+	dark := int(h.viewer.Played()-slices.Min(slices.Collect(maps.Keys(h.seconds)))) + 1 - len(h.seconds)
+	if len(h.seconds) < 75 {
+		t.Fatalf("it played only %d of 91 s", len(h.seconds))
+	}
+	var seen error
+	if dark > 0 {
+		seen = fmt.Errorf("%d s were dark", dark)
+	}
+	knownbug.Open(t, "On a line of under 0.4 Mbps, a viewer that has fallen behind once can keep losing seconds of the small picture.", seen)
 }
