@@ -10,8 +10,8 @@ import (
 	"umbra/internal/stream/media"
 )
 
-// ffmpeg and mpv ignore a discontinuity, and drop pictures whose timestamps they have passed. Seconds that fill a hole
-// have a timeline of their own. So if a replay has some, its playlist tells each segment where its stretch begins.
+// ffmpeg and mpv ignore a discontinuity, and drop pictures whose timestamps they have passed. Each run has a timeline
+// of its own, and so have seconds that fill a hole. If a replay has several, its playlist tells each segment where its stretch begins.
 
 // stretchQuery gives the stretch's first chunk, and the timestamp that this is to have.
 const stretchQuery, stretchFormat = "stretch", "%d-%d"
@@ -25,10 +25,10 @@ const (
 	unmeasuredSlack = 30 * time.Second
 )
 
-// timestampsMayFall reports whether the replay has late seconds, or has a chunk after a later one of the same run.
+// timestampsMayFall reports whether the replay has late seconds, several runs, or a chunk after a later one of the same run.
 func (rp Replay) timestampsMayFall() bool {
 	for i, e := range rp.Entries {
-		if e.Late || i > 0 && !rp.changesRun(i) && e.Seq < rp.Entries[i-1].Seq {
+		if e.Late || i > 0 && (rp.changesRun(i) || e.Seq < rp.Entries[i-1].Seq) {
 			return true
 		}
 	}

@@ -15,6 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
+- [ffmpeg drops pictures of the replay at a fork](ffmpeg-drops-a-forks-pictures.md)
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [`also_from` lacked a parent that had just closed the connection](lost-parent-not-named.md)
