@@ -71,6 +71,7 @@ func TestAGatewayAtItsMonthlyCapRefusesItsPlaylist(t *testing.T) {
 	origin := startOrigin(t)
 	publish(t, origin.RTMPURL, "-vf", "noise=alls=40:allf=t", "-b:v", "1500k", "-maxrate", "1500k", "-bufsize", "1500k")
 	gateway := startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort, "--monthly-cap", "10MB"))
+	time.Sleep(20 * time.Second) // the stream needs 40 s to reach the cap, which is nearly all of one wait
 	gateway.waitState("resting")
 	eventually(t, "the playlist to be refused", func() bool {
 		status := playlistStatus(t, gateway.Gateway)
