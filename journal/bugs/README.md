@@ -17,6 +17,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [ffmpeg drops pictures of the replay at a fork](ffmpeg-drops-a-forks-pictures.md)
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)
+- [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [`also_from` lacked a parent that had just closed the connection](lost-parent-not-named.md)
 - [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)

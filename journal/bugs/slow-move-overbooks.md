@@ -6,6 +6,6 @@
 
 **Cause.** A child that makes way for a successor is not booked. One with a round trip of over a second had 8.6 s to move, and its room went to an orphan meanwhile.
 
-**Fix.** A move that has outlasted the usual 3 s frees no room for orphans. The truer limiter is back in the simulator.
+**Fix.** A move that has outlasted the usual 3 s frees no room for orphans, or for a peer that was promised a slot. The truer limiter is back in the simulator.
 
 **Test.** TestBeingShortOfProcessorTimeCausesNoMoreWork and TestAMoveIsSlowOnceItOutlastsTheUsualTime.

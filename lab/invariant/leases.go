@@ -36,6 +36,7 @@ type lease struct {
 	urgentAt   unit.Instant // when it was last told that the upload does not feed it
 	searchFrom unit.Instant // when it was last told to begin a search, or zero
 	searchedAt unit.Instant // when that was last repeated
+	fellowAt   unit.Instant // see markFellows
 }
 
 func (l *lease) urgent(now unit.Instant) bool {
@@ -148,4 +149,18 @@ func (ls leases) count(match func(*lease) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// markFellows notes which children of the full picture may have to make room for an orphan that the small one has just taken:
+// that orphan itself, and those that came here from another parent.
+func (ls leases) markFellows(now unit.Instant, orphan identity.ID) {
+	for _, l := range ls {
+		if !l.joined || l.peer == orphan {
+			l.fellowAt = now
+		}
+	}
+}
+
+func (l *lease) isFellow(now unit.Instant) bool {
+	return l.fellowAt != 0 && now.Sub(l.fellowAt) < searchCounts
 }

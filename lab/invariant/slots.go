@@ -37,7 +37,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, upload: s.Upload, trial: reply.Swap, joined: m.Intent == wire.Join})
 		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
 		if t := w.twin; t != nil && w.rate < t.rate && m.Intent == wire.Need { // a fellow orphan may have to give the full picture up for it
-			t.tookOrphan = true
+			t.leases.markFellows(now, m.Self.ID)
 		}
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
@@ -169,7 +169,7 @@ func (w *Watch) judgeDismissal(now unit.Instant, s *tree.Status, gone *lease) {
 	switch {
 	case w.quitting || !gone.settled:
 		return
-	case !w.uploadHasGone(s) && !(w.feedsOrphans() && gone.searched(now)):
+	case !w.uploadHasGone(s) && !((w.feedsOrphans() || gone.isFellow(now)) && gone.searched(now)):
 		w.breach(SentAway, "it sent %v away after %v, though it still has its %d slots", gone.peer, since(now, gone.since), s.SafeSlots)
 		return
 	case !gone.sentAway:

@@ -29,7 +29,7 @@ func (b *bid) judge() (ledger.Terms, *child) {
 	switch {
 	case b.node.Quitting || b.Len() >= wire.MaxSeat:
 		return ledger.Refused, nil
-	case b.room() > 0 && (b.favoured() || b.Intent != wire.Join && b.promisedTo(b.asker.ID, b.Intent) >= 0):
+	case b.room() > 0 && (b.favoured() || b.Intent != wire.Join && b.promisedTo(b.asker.ID, b.Intent) >= 0 && b.room() > b.slowMoves()):
 		return ledger.InBudget, nil
 	case b.node.Position.OnTrial && b.Intent != wire.Join && !b.Newcomer && !b.orphaned(): // it would give up a place for one that may not last
 		return ledger.Refused, nil

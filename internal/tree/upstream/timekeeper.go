@@ -109,10 +109,21 @@ func (t *timekeeper) onStamp(now unit.Instant, m *wire.Stamp) {
 		t.due = now.Add(t.refine.Next(n.Rand, time.Second, tuning.LastRetry))
 	}
 	n.Conns.OriginID = signed.Origin
+	if u.twin != nil {
+		u.twin.timekeeper.overhear(now, asked, signed)
+	}
 	if first {
 		u.counter.onTime(now)
 	}
 	if n.Bulletins.Answered(&signed.Bulletin) {
 		u.followBulletin()
+	}
+}
+
+// overhear takes a verified answer to the other picture's request, if this one's stream comes from that run and still lacks its time.
+func (t *timekeeper) overhear(now, asked unit.Instant, signed *wire.SignedTime) {
+	if tip := t.u.node.Store.Tip(); tip != nil && tip.Run == signed.Run && !t.agrees() {
+		t.u.player.Clock.Set(now, asked, signed.Time, signed.Run)
+		t.due = now // only its own answer names the origin and brings its tree's bulletin
 	}
 }
