@@ -33,6 +33,12 @@ A sender in reserve keeps 0.9 GB an hour. A page on its gateway shows no announc
 Three testers of the release found 20 new bugs. Five more then read the fixes and tried to break them, and found about 30 faults, half of them regressions.
 Two of the mends for those broke something in turn. The last dozen commits to the product were read by no tester.
 
+## The check from outside
+
+Somebody who wrote no fix checked the clients' record at 6b0b26cc, on an overloaded machine. No run lost confirmed data. All six runs of the archive under faults passed, and none of the three of the whole system did.
+In one, two gateways listed different segments under one number, as they do at the release. In another, a restarted backup called the operator's server a volunteer's for a second.
+The third could not tell, and showed six keepers of five for some seconds. In an earlier run a viewer played frames twice. The release did that too, after a restart from an old disk and a split.
+
 ## Tests and checkers that changed
 
 These are looser than before:
