@@ -26,7 +26,7 @@ Outside tests found about 150 bugs at 19e39266. This entry is the account of the
 | The checks | The truer limiter, three limits and two excuses are back as they were. A sweep has both pictures. | | Promise 4 in every run, the large tests in CI, and most bounds on excuses |
 
 The largest costs are these. A reboot of a lone origin needs `vouch` before mirrors sync. A backup needs as much disk as the first origin.
-A sender in reserve keeps 0.9 GB an hour. A page on its gateway shows no announcement. No figure for large crowds was measured again.
+A sender in reserve keeps 0.9 GB an hour. A page on its gateway shows no announcement. Lines of 0.33 to 0.35 Mbps now lose seconds of the small picture: 52 on eight viewers, where the release lost 1. No figure for large crowds was measured again.
 
 ## The testers
 
@@ -52,7 +52,8 @@ These are looser than before:
 These replace an expected failure, or are new, and still tolerate something:
 
 - TestViewersHearOfAReopeningAtAFrozenOrigin allows every viewer 7.3 s of "ended", where the checker allows 3 s.
-- TestRandomSchedulesWithBothPictures allows three kinds of violation in 1 schedule of 30.
+- TestRandomSchedulesWithBothPictures allows three kinds of violation in 1 schedule of 30. They show in 7 of 340.
+- TestABacklogIsArchivedSoonAfterOverlappingFaults searches one of the three schedules that showed its bug.
 
 These changed with the behaviour, and are as strict:
 
@@ -60,7 +61,7 @@ These changed with the behaviour, and are as strict:
 - The test of retiring with an unlisted upload now forbids that with the origin off. TestTheLaterChoiceHolds had asserted a bug.
 - The sender's test of witnessed seconds went with its rule. Six tests of its spool follow the new format, and two of the director expect the records of flags.
 - Three tests of data folders mark them with one of umbra's own names, and one removes its owner's files at its end.
-- A test of `rclone --http-url` uses the folder for copies. The gateway's test of joining keeps its six segments under another name. Two switches follow changed code.
+- A test of `rclone --http-url` uses the folder for copies. The gateway's test of joining keeps its six segments under another name. Two switches follow changed code. The tests of the checker's two removed excuses went with them.
 
 These are stricter: the swarm's check of file names, the test of frames three hops down, the mirror's and the families' messages, and about ten expected failures that are now assertions.
 The SRT tests run in the timed stage, and each test of real processes has its own temporary folder.
