@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [ffmpeg drops pictures of the replay at a fork](ffmpeg-drops-a-forks-pictures.md)
+- [A clean stop lost files that waited for their turn at the disk](flush-skips-files.md)
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -144,7 +145,7 @@ func (f *FS) Flush() bool {
 	names := slices.Sorted(maps.Keys(f.entries))
 	f.mu.Unlock()
 	for _, name := range names {
-		if done := f.start(name); done != nil && !f.await(done, hungAfter) {
+		if done := f.startAmong(name, math.MaxInt); done != nil && !f.await(done, hungAfter) {
 			return false
 		}
 	}
@@ -183,7 +184,10 @@ func (f *FS) sync(name string) {
 
 // start has a name written. It returns a channel that is closed after the
 // attempt, or nil if there is nothing to write or it must wait for its turn.
-func (f *FS) start(name string) <-chan struct{} {
+func (f *FS) start(name string) <-chan struct{} { return f.startAmong(name, maxWriters) }
+
+// startAmong is start with another limit on writers. Flush has none, since no later turn would come.
+func (f *FS) startAmong(name string, mostWriters int) <-chan struct{} {
 	f.mu.Lock()
 	e, w := f.entries[name], f.writers[name]
 	switch {
@@ -193,7 +197,7 @@ func (f *FS) start(name string) <-chan struct{} {
 	case e == nil || !e.dirty:
 		f.mu.Unlock()
 		return nil
-	case len(f.writers) >= maxWriters:
+	case len(f.writers) >= mostWriters:
 		f.retryLater()
 		f.mu.Unlock()
 		return nil
