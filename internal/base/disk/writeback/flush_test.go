@@ -23,7 +23,7 @@ func TestFlushWritesWhatWaitsBehindBusyWriters(t *testing.T) {
 		folder := t.TempDir()
 		f := New(t.Context(), unhurried{disk.Dir(folder)})
 		for i := range 3 * maxWriters {
-			f.Put(fmt.Sprint(i), []byte("a second"), 0)
+			f.Put(fmt.Sprint(99-i), []byte("a second"), 0) // the writers are busy with the last names
 		}
 		flushed := f.Flush()
 		if files, _ := os.ReadDir(folder); !flushed || len(files) != 3*maxWriters {
