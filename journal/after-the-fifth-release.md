@@ -57,7 +57,7 @@ These replace an expected failure, or are new, and still tolerate something:
 
 These changed with the behaviour, and are as strict:
 
-- Six tests run `vouch --not-closed` before they add on an unconfirmed disk. TestTheOriginWarnsOfAFileThatTheKeepersRefuse expects `owed`.
+- Six tests run `vouch --not-closed` before they add on an unconfirmed disk. So do four fault tests of the independent check, in a change that nobody else has read. TestTheOriginWarnsOfAFileThatTheKeepersRefuse expects `owed`.
 - The test of retiring with an unlisted upload now forbids that with the origin off. TestTheLaterChoiceHolds had asserted a bug.
 - The sender's test of witnessed seconds went with its rule. Six tests of its spool follow the new format, and two of the director expect the records of flags.
 - Three tests of data folders mark them with one of umbra's own names, and one removes its owner's files at its end.

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"os/exec"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,10 @@ func (s *show) restartAmongNewKeepers(restart fault) (fresh []*peer, heal func()
 	for _, p := range fresh {
 		s.start(p)
 	}
+	// The origin cannot know whether the archive was closed meanwhile, so the operator says that, and no more.
+	eventually(s.t, "the origin to take the operator's word", func() bool {
+		return exec.Command(program(false), "archive", "vouch", "--not-closed", "--data", s.origin.data).Run() == nil
+	})
 	return fresh, heal
 }
 

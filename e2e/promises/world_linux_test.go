@@ -167,7 +167,9 @@ func (w *world) start(p *peer) *peer {
 		w.t.Fatalf("%s did not start: %v\n%s", p.name, err, text)
 	}
 	if w.link == "" {
-		w.link, w.token = ready.Link, ready.Token
+		if w.link = ready.Link; w.token != ready.Token { // after a restart it is the same, and the source is reading it
+			w.token = ready.Token
+		}
 	}
 	p.token, p.rtmp = ready.Token, ready.RTMP
 	exited := make(chan struct{})
