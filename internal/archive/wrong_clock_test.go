@@ -23,3 +23,23 @@ func TestTheVersionAddedLastIsTheNewestAfterTheOriginsClockIsSetBack(t *testing.
 	a.run(a.write(dir, "second", longAgo))
 	a.expectVersions("second", "first")
 }
+
+func TestACopysDoubtEndsThoughTheClockWasSetBackMeanwhile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	link := s.freshLink()
+	s.origin.cfg.Dir = s.stopAndCopyOrigin()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.start() // this run hears nobody, and its checkpoint says so
+	s.origin.stop()
+	s.origin.cfg.ClockOffset = func() time.Duration { return -time.Hour }
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.origin.start()
+	s.awaitWhole(link, 1)
+	s.origin.stop()
+	s.awaitWhole(link, 1)
+}

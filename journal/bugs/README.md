@@ -555,3 +555,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The report blamed one restart for every loss of a show with a queue](one-restart-blamed-for-all.md)
 - [A long outage of under half of the audience was neither dark nor unknown](cut-off-minority-was-hidden.md)
 - [A restart turned a sender's failed line into a time off air](restart-hid-a-cut-sender.md)
+- [A copy's doubt did not end after the clock was set back](doubt-outlasts-a-clock-set-back.md)

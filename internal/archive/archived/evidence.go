@@ -82,15 +82,23 @@ func isClosed(checkpoints []Checkpoint) bool {
 }
 
 // UnknownAfter returns the UnknownAfter of a checkpoint whose doubt still stands, or zero.
-// A doubt ends once some run that has none is known to have gone on beyond that time.
 func UnknownAfter(checkpoints []Checkpoint) int64 {
+	if doubting := Doubting(checkpoints); len(doubting) > 0 {
+		return doubting[0].UnknownAfter
+	}
+	return 0
+}
+
+// Doubting returns the checkpoints whose doubt still stands.
+// A doubt ends once some run that has none is known to have gone on beyond its time.
+func Doubting(checkpoints []Checkpoint) (standing []Checkpoint) {
 	for _, doubting := range checkpoints {
 		settles := func(c Checkpoint) bool { return c.UnknownAfter == 0 && c.To > doubting.UnknownAfter }
 		if doubting.UnknownAfter != 0 && !slices.ContainsFunc(checkpoints, settles) {
-			return doubting.UnknownAfter
+			standing = append(standing, doubting)
 		}
 	}
-	return 0
+	return standing
 }
 
 // Lacks reports whether any of the checkpoints names an entry beyond heads.

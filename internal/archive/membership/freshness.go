@@ -75,9 +75,14 @@ func (f *Freshness) saveClosing() error {
 
 // PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
 func (f *Freshness) PublishCheckpoint(c catalogue.Checkpoint) {
+	f.checkpoint.Store(new(f.SignCheckpoint(c)))
+}
+
+// SignCheckpoint has an origin sign a checkpoint of any of its runs, and leaves it to gossip.
+func (f *Freshness) SignCheckpoint(c catalogue.Checkpoint) catalogue.SignedCheckpoint {
 	signed := c.Sign(f.node.Key, codec.Encode)
 	f.node.Checkpoints.Add(f.node.Self, signed)
-	f.checkpoint.Store(&signed)
+	return signed
 }
 
 func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {

@@ -226,6 +226,21 @@ func (c *checkpointer) publish() {
 	c.latest.To = wall - int64(now-max(c.covered, c.began-1))
 	c.latest.Serial++
 	c.node.Freshness.PublishCheckpoint(c.latest)
+	if unknownAfter == 0 {
+		c.takeBackDoubts()
+	}
+}
+
+// takeBackDoubts signs the checkpoints of earlier runs again without their doubt, which this run has settled. Readers can
+// otherwise tell that only from the dates, and those of this run may be the earlier ones. It needs the lock.
+func (c *checkpointer) takeBackDoubts() {
+	for _, earlier := range archived.Doubting(c.node.Checkpoints.All()) {
+		if c.latest.Paired && earlier.Machine != c.latest.Machine {
+			continue // that run may be the other origin's, which speaks for itself
+		}
+		earlier.Serial, earlier.UnknownAfter = earlier.Serial+1, 0
+		c.node.Freshness.SignCheckpoint(earlier)
+	}
 }
 
 func (c *checkpointer) run(ctx context.Context) {
