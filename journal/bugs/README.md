@@ -539,6 +539,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A click on a frozen origin overwrote the other origin's decision](woken-origin-overwrites.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](writes-below-the-mount.md)
 - [A blackout of any length counted as 8 s](blackout-counted-as-8-s.md)
+- [The keys of the report's `peak` no longer added up to the audience](peak-counts-people-twice.md)
 - [A sender's failed line counted as a pause of the show](cut-sender-was-a-pause.md)
 - [The report took an outage of the origin's line for an empty audience](outage-reported-as-no-audience.md)
 - [`umbra plan` gave advice that did not hold](plan-promised-everybody-a-picture.md)

@@ -37,7 +37,6 @@ interface Status {
 }
 
 interface ReportPeople {
-  small_by_need?: number;
   full: number;
   small: number;
   behind: number;
@@ -48,6 +47,7 @@ interface ReportSums {
   from: number;
   to: number;
   peak: ReportPeople;
+  peak_by_need?: number;
   on_air_s: number;
   owed_s: number;
   lost_s: number;

@@ -13,8 +13,9 @@ type Point struct {
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
 	// Peak is the audience of its fullest second.
-	Peak   People `json:"peak"`
-	OnAirS int64  `json:"on_air_s"`
+	Peak       People `json:"peak"`
+	PeakByNeed int64  `json:"peak_by_need,omitzero"`
+	OnAirS     int64  `json:"on_air_s"`
 	Sums
 }
 
@@ -40,7 +41,7 @@ func points(show []stretch, w Window) []Point {
 			p.OnAirS += s.Seconds
 		}
 		if s.People.all() > p.Peak.all() {
-			p.Peak = *s.People
+			p.Peak, p.PeakByNeed = s.People.apart()
 		}
 	}
 	return list

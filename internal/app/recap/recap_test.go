@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -108,6 +109,24 @@ func TestThoseWhoHaveJustLeftTheQueueAreInThePeakOnce(t *testing.T) {
 	}
 	if peak := book.Report(nil, Window{}).Peak; peak != (People{Full: 11, Queued: 1}) {
 		t.Errorf("%+v", peak)
+	}
+}
+
+func TestTheKeysOfAPeakAddUpToTheAudience(t *testing.T) {
+	book := NewBook()
+	startOrigin(book, false).act(0, 30, People{Full: 5, Small: 3, ByNeed: 2})
+	r := book.Report(nil, Window{})
+	for _, part := range []any{r, r.Points[0]} {
+		var got struct {
+			Peak   map[string]int
+			ByNeed int `json:"peak_by_need"`
+		}
+		text, err := json.Marshal(part)
+		must(t, err)
+		must(t, json.Unmarshal(text, &got))
+		if !reflect.DeepEqual(got.Peak, map[string]int{"full": 5, "small": 3, "behind": 0, "queued": 0}) || got.ByNeed != 2 {
+			t.Errorf("%+v", got)
+		}
 	}
 }
 

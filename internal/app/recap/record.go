@@ -51,6 +51,13 @@ type People struct {
 	ByNeed int64 `json:"small_by_need,omitzero" cbor:"5,keyasint,omitempty"`
 }
 
+// apart returns the four figures that add up to the audience, and ByNeed beside them.
+func (p *People) apart() (People, int64) {
+	four := *p
+	four.ByNeed = 0
+	return four, p.ByNeed
+}
+
 func (p *People) all() int64 {
 	if p == nil {
 		return 0

@@ -22,8 +22,9 @@ type Report struct {
 	// UnknownOutsideS are the seconds between the records from before and after the show.
 	UnknownOutsideS int64 `json:"unknown_outside_s"`
 
-	Peak   People `json:"peak"`
-	PeakAt int64  `json:"peak_at"`
+	Peak       People `json:"peak"`
+	PeakByNeed int64  `json:"peak_by_need,omitzero"`
+	PeakAt     int64  `json:"peak_at"`
 	Sums
 	DarkS int64 `json:"dark_s"`
 
@@ -70,7 +71,8 @@ func reportOf(records []Record, listed []fleet.Server, charts Window) (r Report)
 			r.UnknownS -= s.Seconds
 		}
 		if s.OnAir && s.People.all() > r.Peak.all() {
-			r.Peak, r.PeakAt = *s.People, s.from
+			r.Peak, r.PeakByNeed = s.People.apart()
+			r.PeakAt = s.from
 		}
 	}
 	r.Points, r.Servers = points(shown, charts), serversOf(notes, listed, went)

@@ -10,7 +10,7 @@ const mean = (seconds) => (p) => (p.on_air_s ? seconds(p) / p.on_air_s : null);
 /** @param {(point: ReportPoint) => number} seconds @returns {Line} */
 const percentOfOwed = (seconds) => (p) => (p.owed_s ? 100 * Math.min(1, Math.max(0, seconds(p)) / p.owed_s) : null);
 /** Figures of earlier releases have only the seconds. */
-const byNeed = (/** @type {ReportPoint} */ p) => p.peak.small_by_need ?? Math.min(p.peak.small, p.by_need_s / Math.max(p.on_air_s, 1));
+const byNeed = (/** @type {ReportPoint} */ p) => p.peak_by_need ?? Math.min(p.peak.small, p.by_need_s / Math.max(p.on_air_s, 1));
 
 /** @type {{id: string, inPercent?: boolean, lines: Record<string, Line>}[]} */
 const CHARTS = [
