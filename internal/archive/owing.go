@@ -3,6 +3,7 @@ package archive
 import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/unit"
 )
 
 // underWaySeconds is how far a sender may be ahead of the archive in a show without faults. It keeps each second until it has the verdict.
@@ -15,12 +16,11 @@ func (o *Origin) HearSender(word rpc.Debt, takenUp ...uint64) {
 	}
 }
 
-// ExpectSenders is that of registrar.Registrar.
-func (o *Origin) ExpectSenders() {
-	if r := o.registrar.Load(); r != nil {
-		r.ExpectSenders()
-	}
-}
+// NoteEnd is that of registrar.Feed.
+func (o *Origin) NoteEnd(version unit.Instant) { o.feed.NoteEnd(version) }
+
+// LastEnd is that of registrar.Feed.
+func (o *Origin) LastEnd() unit.Instant { return o.feed.LastEnd() }
 
 // CheckOpen fails if the archive is known to be closed.
 func (o *Origin) CheckOpen() error {

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
-	"umbra/lab/knownbug"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -68,10 +66,10 @@ func TestOnlyASenderThatHasAnEarlierRunsSecondsAnswersForThem(t *testing.T) {
 	hear(rpc.Debt{Telescope: "east", Run: 4, Folder: 10, State: rpc.Settled})
 	s.origin.wantOwed(archive.Curation{}, "7 s of the show")
 	hear(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, State: rpc.OffAir}, 2)
-	s.origin.origin.ExpectSenders()
 	restartAll(s.origin)
+	s.origin.origin.NoteEnd(1)
 	s.origin.wantOwed(archive.Curation{}, "has not said that it is done")
-	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, Serial: 1, Left: 3, State: rpc.OffAir})
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, Serial: 1, Left: 3, State: rpc.OffAir, End: 1})
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
@@ -107,6 +105,32 @@ func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
 	s.origin.wantOwed(archive.Curation{}, "had yet to deliver 1 of its files")
 	must(t, s.addAs(t.Context(), east, job, ignore))
 	s.await("it is closed once the same command has finished", func() bool { return s.closeArchive() == nil })
+}
+
+func TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitAdmin(s.origin)
+	east, dir := s.authority(), frames(t, map[string][]byte{"1.png": noise(10), "2.png": noise(11), "3.png": noise(12)})
+	caller, err := archive.Dial(t.Context(), east.Link, east.Key, "")
+	must(t, err)
+	defer caller.Close()
+	receipt := t.TempDir() + "/receipt"
+	add := func(ctx context.Context, names ...string) error {
+		job := station.AddJob{Telescope: east.Telescope, Receipt: receipt}
+		for _, name := range names {
+			job.Paths = append(job.Paths, filepath.Join(dir, name))
+		}
+		return station.Add(ctx, job, east.Link, east.Depositor(caller.Remote), ignore)
+	}
+	interrupted, stop := context.WithCancel(t.Context())
+	stop()
+	s.await("the origin hears of an interrupted add", func() bool {
+		return add(interrupted, "1.png", "2.png") != nil && len(s.origin.origin.Status().Origin.Owing) > 0
+	})
+	must(t, add(t.Context(), "2.png", "3.png"))
+	s.origin.wantOwed(archive.Curation{}, `the station of "east"`)
+	must(t, add(t.Context(), "1.png", "2.png", "3.png"))
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
 func TestTheOtherOriginMustSayThatNothingWaitsThere(t *testing.T) {
@@ -194,14 +218,36 @@ func TestASenderKeepsTheArchiveOpenAfterTheOriginHasLostItsDisk(t *testing.T) {
 	s.origin.wipe()
 	s.origin.start()
 	s.awaitAdmin(s.origin)
-	var seen error
-	s.await("close succeeds, or refuses because of a sender", func() bool {
+	s.await("close refuses because of the sender", func() bool {
 		s.vouch() // at each try, since keepers that bring more undo it
 		err := s.closeArchive()
 		if err == nil {
-			seen = errors.New("the archive was closed while a sender held 26 s of the show")
+			t.Fatal("the archive was closed while a sender held 26 s of the show")
 		}
-		return err == nil || strings.Contains(err.Error(), "sender")
+		return strings.Contains(err.Error(), "26 s of the show")
 	})
-	knownbug.Open(t, "An origin that has lost its disk forgets which senders and stations still hold something, so `close` does not wait for those that are off.", seen)
+
+	s.awaitCheckpointOnKeepers(during(func() {
+		s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Folder: 10, State: rpc.Settled})
+	}).to.Add(tick))
+	s.origin.wipe()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.await("it is closed, since the keepers know that the debt was settled", func() bool {
+		s.vouch()
+		return s.closeArchive() == nil
+	})
+}
+
+// The backup was parted from the first origin. It heard the sender for longer, but lost it before the reopening too.
+func TestNoWordFromBeforeAReopeningSettlesADebt(t *testing.T) {
+	const firstEnd, secondEnd = 10, 30
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.origin.origin.NoteEnd(secondEnd)
+	backup.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 2, State: rpc.OffAir, End: firstEnd, Left: 20})
+	s.origin.wantOwed(archive.Curation{}, `the sender of "east"`)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 3, State: rpc.OffAir, End: secondEnd})
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }

@@ -44,13 +44,18 @@ func (o *origin) attachDirector() error {
 	return nil
 }
 
-// takeDecisions is told the node's decisions whenever they change.
 func (o *origin) takeDecisions(set decision.Set) {
 	o.director.Take(set)
 	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
 		o.record.setEnded(ended, asOf)
 		o.showEnded(ended)
 	}
+}
+
+// followDecisions is failover.BroadcasterConfig.OnDecisions.
+func (o *origin) followDecisions(set decision.Set) {
+	o.takeDecisions(set)
+	o.keep.NoteEnd(set.EndVersion())
 }
 
 // notes is tree.OriginConfig.Notes.

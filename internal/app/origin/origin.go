@@ -158,6 +158,7 @@ func (o *origin) makeRoot() (err error) {
 	archiving.Standby, archiving.Guest = o.cfg.Backup != nil, o.sendersProtocol()
 	keep := archive.NewOrigin(archiving)
 	o.Archive, o.keep = keep, keep
+	keep.NoteEnd(o.director.Decisions().EndVersion())
 	o.resolved.Store(&own)
 	o.Go(o.followNames)
 	keep.TurnedAway = func(caller netip.AddrPort) {
@@ -215,7 +216,7 @@ func (o *origin) makeRoot() (err error) {
 				keep.Follow(c)
 				o.small.Follow(c)
 			},
-			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
+			Decisions: o.director.Decisions(), OnDecisions: o.followDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			SignedClocks: o.record.current().Clocks, OnClock: o.record.noteClock,
 			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
 		},

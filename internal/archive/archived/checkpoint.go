@@ -80,6 +80,8 @@ type Checkpoint struct {
 	Unwatched bool
 	// Unfinished has the entries that one of two origins has signed and not yet called archived. Heads may have passed over them.
 	Unfinished Indexes
+	// Note is for later runs of the origin, and nobody else reads it. It follows the array of the other fields.
+	Note []byte `cbor:"-"`
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -89,14 +91,14 @@ type SignedCheckpoint []byte
 func (c Checkpoint) Sign(origin ed25519.PrivateKey, encode func(any) []byte) SignedCheckpoint {
 	body := encode(c)
 	// The last fields are left out unless they are set. Each is then one byte, and the first byte counts the fields.
-	for _, set := range []bool{len(c.Unfinished) > 0, c.Unwatched} {
+	for _, set := range []bool{len(c.Unfinished) > 0 || len(c.Note) > 0, c.Unwatched} {
 		if set {
 			break
 		}
 		body = body[:len(body)-1]
 		body[0]--
 	}
-	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), body)
+	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), append(body, c.Note...))
 }
 
 // Open checks the origin's signature.
@@ -112,7 +114,9 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	}
 	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
 	c.Machine, c.Paired, c.UnknownAfter, c.Closed, c.Unwatched = r.number(), r.flag(), r.integer(), r.flag(), r.flag()
-	c.Unfinished = r.indexes()
+	if c.Unfinished = r.indexes(); len(r) > 0 {
+		c.Note = r
+	}
 	return c, nil
 }
 

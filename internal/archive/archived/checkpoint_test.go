@@ -24,6 +24,9 @@ func TestACheckpointOpensAsItWasSigned(t *testing.T) {
 		if rapid.Bool().Draw(t, "has unfinished entries") {
 			c.Unfinished = rapid.MapOfN(rapid.Uint64(), rapid.SliceOfN(rapid.Uint32(), 1, 30), 1, 3).Draw(t, "unfinished")
 		}
+		if rapid.Bool().Draw(t, "has a note") {
+			c.Note = rapid.SliceOfN(rapid.Byte(), 1, 30).Draw(t, "note")
+		}
 		if got, err := c.Sign(origin, codec.Encode).Open(identity.KeyOf(origin)); err != nil || !reflect.DeepEqual(got, c) {
 			t.Fatalf("got %+v (%v), want %+v", got, err, c)
 		}

@@ -27,6 +27,7 @@ type checkpointer struct {
 	knownUntil   int64
 	unknownAfter func() int64
 	unfinished   func() archived.Indexes
+	note         func() []byte
 
 	mu     sync.Mutex
 	latest catalogue.Checkpoint
@@ -57,9 +58,9 @@ func newCheckpointer(node *membership.Node, recovering, unwatched *atomic.Bool, 
 	return c
 }
 
-// begin signs the run's first checkpoint. unknownAfter and unfinished give those fields for each one.
-func (c *checkpointer) begin(unknownAfter func() int64, unfinished func() archived.Indexes) {
-	c.unknownAfter, c.unfinished = unknownAfter, unfinished
+// begin signs the run's first checkpoint. unknownAfter, unfinished and note give those fields for each one.
+func (c *checkpointer) begin(unknownAfter func() int64, unfinished func() archived.Indexes, note func() []byte) {
+	c.unknownAfter, c.unfinished, c.note = unknownAfter, unfinished, note
 	c.sign()
 	c.node.Freshness.SaveCheckpoints()
 }
@@ -207,10 +208,10 @@ func (c *checkpointer) publish() {
 	paired := c.isPaired()
 	// One that has lost its disk has also forgotten whether the link's other addresses are its own.
 	unsure := c.recovering.Load() && len(c.node.Network.Origins()) > 1
-	unknownAfter, last := c.unknownAfter(), archived.LastHeads(c.node.Checkpoints.All())
+	unknownAfter, note, last := c.unknownAfter(), c.note(), archived.LastHeads(c.node.Checkpoints.All())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.latest.UnknownAfter, c.latest.Unwatched = unknownAfter, c.unwatched.Load()
+	c.latest.UnknownAfter, c.latest.Unwatched, c.latest.Note = unknownAfter, c.unwatched.Load(), note
 	if last != nil { // another run has closed the archive
 		c.latest.Heads, c.latest.Closed = c.latest.Heads.Furthest(last), true
 	}

@@ -142,6 +142,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 	if waiting, _ := r.stream.spool.count(); waiting > 0 {
 		return nil, errStillAdded
 	}
+	r.recallDebts()
 	other, err := r.confer(ctx)
 	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
 	var reasons []string

@@ -108,7 +108,7 @@ func (d *debts) all() []debt {
 	return slices.Clone(d.list)
 }
 
-// load reads what save wrote. If it cannot, a nameless station stands for whoever the file named.
+// load reads what save wrote. If it cannot, unknownDebtor stands for whoever the file named.
 func (d *debts) load(fsys disk.FS) error {
 	data, err := disk.ReadFile(fsys, debtsFile, maxDebtsBytes)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -119,7 +119,7 @@ func (d *debts) load(fsys disk.FS) error {
 		err = codec.DecodeFile(data, debtsMagic, &words)
 	}
 	if err != nil {
-		words = []rpc.Debt{{Station: true}}
+		words = []rpc.Debt{unknownDebtor}
 	}
 	d.merge(never, words)
 	return err

@@ -46,6 +46,7 @@ type Feed struct {
 	// newestLate is the highest number of a run that goes only to the archive. Those count for neither of the above.
 	newestLate atomic.Uint64
 	lost       atomic.Int64
+	end        atomic.Int64 // see NoteEnd
 	played     atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]

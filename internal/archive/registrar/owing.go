@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 )
 
 // Senders, stations and the other origin can each hold something that belongs in the archive. Each counts as owing
@@ -62,10 +63,11 @@ func (r *Registrar) HearSender(word rpc.Debt, takenUp ...uint64) {
 	}
 }
 
-// ExpectSenders says that the show is on air, so that a sender may have recorded more since it was last heard. It never blocks.
-func (r *Registrar) ExpectSenders() {
-	r.debts.move(rpc.Reopened, func(d debt) bool { return d.State == rpc.OffAir })
-}
+// NoteEnd takes decision.Set.EndVersion whenever that changes. It never blocks.
+func (f *Feed) NoteEnd(version unit.Instant) { f.end.Store(int64(version)) }
+
+// LastEnd returns what NoteEnd took.
+func (f *Feed) LastEnd() unit.Instant { return unit.Instant(f.end.Load()) }
 
 // hearStation takes a station's word. Its last is saved at once, since the station will not say it again.
 func (r *Registrar) hearStation(word rpc.Debt) {
@@ -75,6 +77,7 @@ func (r *Registrar) hearStation(word rpc.Debt) {
 	}
 	if r.debts.hear(r.Now(), word); word.State != rpc.Running {
 		r.debts.save(r.FS)
+		r.checkpointer.sign()
 	}
 }
 
@@ -116,6 +119,7 @@ func (r *Registrar) shareDebts(ctx context.Context, other rpc.Contact) error {
 func (r *Registrar) keepDebts(ctx context.Context) {
 	defer r.debts.save(r.FS)
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		r.recallDebts()
 		r.debts.save(r.FS)
 		if other, _, _ := r.other(); r.partnerAnswers() && len(r.debtsToShare(nil)) > 0 {
 			r.shareDebts(ctx, other) // the next round tries again
@@ -129,7 +133,8 @@ func (r *Registrar) hears(d debt) bool {
 
 // mayOwe is false for a revoked station, whose files nobody wants.
 func (r *Registrar) mayOwe(d debt) bool {
-	return isOpen(d.Debt) && d.State != rpc.OffAir && (d.Left > 0 || !r.hears(d)) && !(d.Station && r.Catalogue.Revoked(d.Telescope))
+	offAir := d.State == rpc.OffAir && d.End >= r.stream.feed.LastEnd()
+	return isOpen(d.Debt) && !offAir && (d.Left > 0 || !r.hears(d)) && !(d.Station && r.Catalogue.Revoked(d.Telescope))
 }
 
 // debtors lists those who may still owe something. otherAnswers says whether the other origin, if there is one, is being heard.

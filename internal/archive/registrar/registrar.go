@@ -133,7 +133,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
-	r.checkpointer.begin(r.unknownAfter, r.unannounced.unfinished)
+	r.checkpointer.begin(r.unknownAfter, r.unannounced.unfinished, r.noteDebts)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders

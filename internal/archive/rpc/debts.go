@@ -1,6 +1,9 @@
 package rpc
 
-import "umbra/internal/archive/catalogue"
+import (
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
+)
 
 // MaxDebts is the most runs of senders and stations that an origin remembers.
 const MaxDebts = 1024
@@ -34,6 +37,8 @@ type Debt struct {
 	State DebtState
 	// InTouch says that the origin which passes the debt on is hearing from that run.
 	InTouch bool
+	// End is the version of the last end or reopening that was known when a sender's word was taken.
+	End unit.Instant
 }
 
 // DebtState says whether a run may come to owe more than it has said. Of two words with one serial, the higher state stands.
@@ -44,10 +49,8 @@ const (
 	Running DebtState = iota
 	// Stopped has exited, and has left something.
 	Stopped
-	// OffAir is a sender that has nothing left from before the show's end.
+	// OffAir is a sender that has nothing left from before the show's end. That says nothing of a later end, or of a reopening.
 	OffAir
-	// Reopened is an OffAir sender that has not been heard since the show was reopened.
-	Reopened
 	// GivenUp is no longer waited for, by the operator's decision.
 	GivenUp
 	// Settled owes nothing: it has finished, or a later run has taken up its work.

@@ -16,13 +16,20 @@ const debtTimeout = 3 * time.Second
 // debtReport tells the origin how many files a job has left, so that the archive is not closed under it.
 type debtReport struct {
 	*adder
-	word rpc.Debt
+	word      rpc.Debt
+	job       unsettledJob
+	unsettled unsettledFile
 }
 
-// newDebtReport lets a later job answer for this one only if it adds the same paths.
+// newDebtReport lets a later job answer for this one only if it adds all of its paths.
 func (s *adder) newDebtReport() *debtReport {
-	work := machine.PathID(append([]string{s.Receipt}, slices.Sorted(slices.Values(s.Paths))...)...)
-	return &debtReport{s, rpc.Debt{Telescope: s.Telescope, Run: s.env.Rand().Uint64(), Folder: work}}
+	paths := slices.Sorted(slices.Values(s.Paths))
+	job := unsettledJob{machine.PathID(append([]string{s.Receipt}, paths...)...), paths}
+	d := &debtReport{s, rpc.Debt{Telescope: s.Telescope, Run: s.env.Rand().Uint64(), Folder: job.Folder}, job, unsettledFile(s.Receipt + unsettledSuffix)}
+	if s.depositor.ReportDebt != nil {
+		d.unsettled.add(job)
+	}
+	return d
 }
 
 // run reports until ctx ends.
@@ -40,21 +47,37 @@ func (d *debtReport) run(ctx context.Context) {
 
 // end says whether the same command has more to do. cutShort says that the job did not get through its files.
 func (d *debtReport) end(ctx context.Context, cutShort bool) {
-	state, left := rpc.Settled, len(d.left)+d.unread
+	ctx, left := context.WithoutCancel(ctx), len(d.left)+d.unread
 	if cutShort || d.Watch && left > 0 {
-		state, left = rpc.Stopped, max(1, left)
+		d.tell(ctx, rpc.Stopped, max(1, left))
+		return
 	}
-	d.tell(context.WithoutCancel(ctx), state, left)
+	heard := d.settle(ctx, d.job, left)
+	for _, earlier := range d.unsettled.read() {
+		if heard && d.job.covers(earlier) {
+			heard = d.settle(ctx, earlier, left)
+		}
+	}
 }
 
-func (d *debtReport) tell(ctx context.Context, state rpc.DebtState, left int) {
+// settle answers for all runs of a job, and reports whether the origin has heard that.
+func (d *debtReport) settle(ctx context.Context, job unsettledJob, left int) (heard bool) {
+	d.word.Folder = job.Folder
+	if heard = d.tell(ctx, rpc.Settled, left); heard {
+		d.unsettled.remove(job)
+	}
+	return heard
+}
+
+// tell reports whether the origin has heard it. One that has not goes on waiting for this job.
+func (d *debtReport) tell(ctx context.Context, state rpc.DebtState, left int) bool {
 	if d.depositor.ReportDebt == nil {
-		return
+		return false
 	}
 	ctx, cancel := task.WithTimeout(ctx, debtTimeout)
 	defer cancel()
 	d.word.Serial, d.word.State, d.word.Left = d.word.Serial+1, state, int64(left)
-	d.depositor.ReportDebt(ctx, d.word) // an origin that does not hear it goes on waiting for this job
+	return d.depositor.ReportDebt(ctx, d.word) == nil
 }
 
 // noteScan takes the time at which a look for new files began, or zero once it has ended.

@@ -12,7 +12,7 @@ import (
 func TestAWatchSaysThatNothingIsLeftOnlyOnceItsScanHasEnded(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	s := newAdder(ctx, AddJob{Watch: true}, new(Receipt), func(AddEvent) {})
+	s := newAdder(ctx, AddJob{Watch: true, Receipt: t.TempDir() + "/receipt"}, new(Receipt), func(AddEvent) {})
 	var said []int64
 	s.depositor = &upload.Depositor{Pause: time.Millisecond, ReportDebt: func(_ context.Context, word rpc.Debt) error {
 		s.noteScan(time.Time{})

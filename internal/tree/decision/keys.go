@@ -70,6 +70,14 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 	return end.Value != "", asOf
 }
 
+// EndVersion rises with each end and each reopening. It is the same at two origins that know of the same end.
+func (s Set) EndVersion() unit.Instant {
+	if ended, asOf := s.Ended(); !ended {
+		return asOf
+	}
+	return s.Get(End).At
+}
+
 // OffAir returns the stretches that are known, the latest first.
 func (s Set) OffAir() (stretches offair.Stretches) {
 	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {

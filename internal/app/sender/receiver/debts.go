@@ -1,24 +1,20 @@
 package receiver
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/base/wait"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/sent"
 )
 
-// expectEvery is how often the Receiver looks whether the show has been reopened.
-const expectEvery = 250 * time.Millisecond
-
-// Debts remembers what senders owe. The methods are those of registrar.Registrar.
+// Debts remembers what senders owe. The methods are those of archive.Origin.
 type Debts interface {
 	HearSender(word rpc.Debt, takenUp ...uint64)
-	ExpectSenders()
+	LastEnd() unit.Instant
 }
 
 // account works out what the sender on one connection owes. The zero value is ready for concurrent use.
@@ -26,10 +22,20 @@ type Debts interface {
 // An encoder may run on after the end, so that its sender always holds a few seconds. Those are no debt.
 type account struct {
 	mu      sync.Mutex
-	endedAt time.Time // when this connection first saw that the show has ended, or zero while it is on air
-	offAir  bool      // the sender has nothing left from before that
-	guessed bool      // the word on its last ping was a guess
-	takenUp []uint64  // the tapes that it has asked about since its last ping
+	end     unit.Instant // the version of the last end or reopening
+	endedAt time.Time    // when this connection first saw that the show has ended, or zero while it is on air
+	offAir  bool         // the sender has nothing left from before that
+	guessed bool         // the word on its last ping was a guess
+	takenUp []uint64     // the tapes that it has asked about since its last ping
+}
+
+// noteEnd forgets what held for an earlier end. The show may have been reopened and ended again between two pings.
+func (a *account) noteEnd(version unit.Instant) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if version != a.end {
+		a.end, a.endedAt, a.offAir = version, time.Time{}, false
+	}
 }
 
 // noteAsked takes the seconds of a question, which always include the sender's oldest.
@@ -88,17 +94,10 @@ func (a *account) judge(ping uplink.Ping, pong uplink.Pong) (state rpc.DebtState
 }
 
 func (c *connection) reportDebt(ping uplink.Ping, pong uplink.Pong) {
+	end := c.cfg.Debts.LastEnd()
+	c.account.noteEnd(end)
 	state, serial, takenUp := c.account.judge(ping, pong)
 	c.cfg.Debts.HearSender(rpc.Debt{
-		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state,
+		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state, End: end,
 	}, takenUp...)
-}
-
-// expectSenders runs until ctx ends. A sender that was cut off during a break owes again once the show is reopened.
-func (r *Receiver) expectSenders(ctx context.Context) {
-	for wait.For(ctx, expectEvery) {
-		if acting, ended, _ := r.cfg.Duty(); acting && !ended {
-			r.cfg.Debts.ExpectSenders()
-		}
-	}
 }

@@ -61,7 +61,7 @@ func New(cfg Config) *Receiver {
 
 // Run hangs up on all senders when ctx ends, and returns once the Ingest and the Archive are no longer in use.
 func (r *Receiver) Run(ctx context.Context) error {
-	r.expectSenders(ctx)
+	<-ctx.Done()
 	r.mu.Lock()
 	r.stop()
 	r.mu.Unlock()

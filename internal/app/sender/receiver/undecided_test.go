@@ -37,3 +37,14 @@ func TestAnOriginOnStandbyTakesItsWordBackOnceTheSenderHoldsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestASenderOwesAgainIfTheShowWasReopenedAndEndedBetweenTwoPings(t *testing.T) {
+	var a account
+	a.noteEnd(10)
+	a.notePing(uplink.Ping{}, true)
+	a.notePing(uplink.Ping{}, true)
+	a.noteEnd(30)
+	if got, _ := a.notePing(uplink.Ping{Backlog: uplink.Backlog{Seconds: 4}, Leaving: true}, true); got != rpc.Stopped {
+		t.Errorf("its state is %v", got)
+	}
+}

@@ -1,0 +1,34 @@
+package registrar
+
+import (
+	"slices"
+	"testing"
+
+	"umbra/internal/archive/rpc"
+)
+
+func TestANoteHasASettledDebtOnlyWhileAnotherNoteLeavesItOpen(t *testing.T) {
+	open := rpc.Debt{Telescope: "east", Run: 1, Serial: 1}
+	settled := rpc.Debt{Telescope: "east", Run: 1, Serial: 2, State: rpc.Settled}
+	var d debts
+	d.hear(0, settled)
+	if got := d.toNote([]rpc.Debt{open}); !slices.Equal(got, []rpc.Debt{settled}) {
+		t.Errorf("beside a note that has it open, it notes %+v", got)
+	}
+	if got := slices.Concat(d.toNote(nil), d.toNote([]rpc.Debt{settled, open})); len(got) > 0 {
+		t.Errorf("it notes %+v", got)
+	}
+}
+
+func TestANoteSaysThatItLacksSomeDebts(t *testing.T) {
+	var d debts
+	for i := range maxNotedDebts + 1 {
+		if slices.Contains(d.toNote(nil), unknownDebtor) {
+			t.Fatalf("%d debts do not fit", i)
+		}
+		d.hear(0, rpc.Debt{Telescope: string(rune('A' + i)), Run: 1})
+	}
+	if got := d.toNote(nil); len(got) != maxNotedDebts+1 || !slices.Contains(got, unknownDebtor) {
+		t.Errorf("it notes %+v", got)
+	}
+}
