@@ -27,6 +27,7 @@ import (
 
 	"umbra/internal/archive/frame/frametest"
 	"umbra/lab/knownbug"
+	"umbra/lab/testport"
 )
 
 // documented returns the command of docs/fetch.md that mirrors with a program, for a peer. It writes to the folder "mirror".
@@ -342,4 +343,41 @@ func TestPublishRefusesAFileWhoseCopiesHaveAllRotted(t *testing.T) {
 		}
 	}
 	o.refused("cannot be fetched", "publish", "--data", o.origin.data, "--title", "Corona", "--author", "East", "--licence", "CC0")
+}
+
+func TestAMirrorDoesNotFollowItsPeerToAnotherBroadcast(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	next := &observatory{t: t, origin: startOrigin(t), files: map[string][]byte{}}
+	next.keepers = startKeepers(t, next.origin, 3)
+	next.add("east", map[string][]byte{"0.fits": {1}})
+	watch := func(link string, env []string, args ...string) *node {
+		cmd := nodeCommand(t, "watch", append([]string{link}, args...)...)
+		cmd.Env = append(cmd.Env, env...)
+		viewer := startNode(t, cmd)
+		eventually(t, "the viewer's list to be current", func() bool { return httpStatus(t, viewer.HTTP+"/archive/files/none") == http.StatusNotFound })
+		return viewer
+	}
+	mirror := func(program string, peer *node) (string, error) {
+		cmd := exec.CommandContext(t.Context(), need(t, program), o.documented(program, peer.HTTP)...)
+		cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	page := fmt.Sprint("127.0.0.1:", testport.Reserve(t))
+	first := watch(o.origin.Link, nil, "--http", page)
+	eventually(t, "a whole mirror", func() bool {
+		_, err := mirror("rclone", first)
+		return err == nil && len(contentsOf(t, filepath.Join(dir, "mirror"))) == len(o.files)
+	})
+	first.kill()
+	second := watch(next.origin.Link, first.cmd.Env, "--http", page)
+	for _, program := range []string{"rclone", "wget"} {
+		eventually(t, program+" to be refused", func() bool {
+			out, err := mirror(program, second)
+			if err == nil || !maps.EqualFunc(contentsOf(t, filepath.Join(dir, "mirror")), o.files, bytes.Equal) {
+				t.Fatalf("%s followed the peer, and gave %v", program, err)
+			}
+			return strings.Contains(out, "Conflict")
+		})
+	}
 }

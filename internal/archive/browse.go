@@ -28,6 +28,7 @@ type httpSource struct {
 
 type browser struct {
 	source       func(context.Context) (httpSource, error)
+	claimPort    func(port int) error // may be nil
 	files        recent[*client.View]
 	marked       recent[[]catalogue.Moment]
 	edition      recent[openedEdition]
@@ -55,8 +56,8 @@ func absent(list catalogue.Coverage, what string) error {
 
 // browseHandler serves everything under /archive/. reach is called for each request,
 // so a peer that is never asked need set nothing up.
-func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler {
-	s := &browser{source: reach, previewing: make(chan struct{}, maxPreviews)}
+func browseHandler(claimPort func(int) error, reach func(context.Context) (httpSource, error)) http.Handler {
+	s := &browser{source: reach, claimPort: claimPort, previewing: make(chan struct{}, maxPreviews)}
 	s.availability.answers = map[store.ID]answer{}
 	s.chunks.filter.Telescope = catalogue.Stream
 	mux := http.NewServeMux()

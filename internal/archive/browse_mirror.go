@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -184,8 +186,8 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 		return err
 	} else if len(first) == 0 && path != "" {
 		return absent(view.Coverage, "folder")
-	} else if len(first) == 0 && maySync(r) && r.PathValue("broadcast") == "" {
-		return failure{http.StatusConflict, fmt.Errorf("this broadcast has no files, and a sync would empty the mirror of any other. If you do mean this one, use %s", ownFolder(archive))}
+	} else if err := s.checkSameBroadcast(r, len(first) == 0); err != nil {
+		return failure{http.StatusConflict, fmt.Errorf("%w. If you do mean this one, use %s", err, ownFolder(archive))}
 	}
 	s.writeFolder(w, r, func(yield func(child) bool) {
 		for c, err := range childrenOf(r.Context(), view, folder) {
@@ -199,6 +201,23 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 			}
 		}
 	})
+	return nil
+}
+
+// checkSameBroadcast fails if a mirror that names no broadcast may hold another's files, which this list would delete or replace.
+func (s *browser) checkSameBroadcast(r *http.Request, empty bool) error {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	switch {
+	case r.PathValue("broadcast") != "":
+	case empty && maySync(r):
+		return errors.New("this broadcast has no files, and a sync would empty the mirror of any other")
+	case !empty && (maySync(r) || isWget(r)) && s.claimPort != nil && local != nil:
+		addr, err := netip.ParseAddrPort(local.String())
+		if err != nil {
+			return err
+		}
+		return s.claimPort(int(addr.Port()))
+	}
 	return nil
 }
 

@@ -4,17 +4,18 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash/maphash"
-	"math"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 )
 
-// wget and rclone do not say which version of a name they have a part of. So a peer remembers which it last began to give them.
-// rclone fetches the parts of a large file in any order, but lists the file before each try. So one that has been given nothing may begin anywhere in the version that it has listed.
+// wget and rclone do not say which version of a name they have a part of. So they cannot resume a name that has had other bytes.
+// rclone also fetches the parts of a large file in any order, but lists the file before each try. So one that has been given nothing may begin anywhere in the version that it has listed,
+// and a peer remembers which version it last began to give it.
 
 // maxTransfers take about 15 MB.
 const maxTransfers = 1 << 16
@@ -59,13 +60,14 @@ func (ts *transfers) of(r *http.Request, item catalogue.Item) (transfer, bool) {
 func (ts *transfers) serve(r *http.Request, item catalogue.Item, send func() error) error {
 	last, same := ts.of(r, item)
 	ranges, onlyListed := r.Header.Get("Range"), last.began.IsZero() && last.listed == item.Hash
+	resumes := strings.HasSuffix(ranges, "-")
 	switch {
 	case !isWget(r) && !isRclone(r):
 	case r.Method != http.MethodGet:
 		ts.noteListed(r, r.URL.Path, item)
-	case ranges == "" || isWget(r) && firstByte(ranges, math.MaxInt64) == 0:
+	case ranges == "" || ranges == "bytes=0-":
 		defer ts.begin(r, item)()
-	case item.ReplacedAt != 0 && !same && !onlyListed && r.Header.Get("If-Range") == "":
+	case item.ReplacedAt != 0 && (resumes || !same && !onlyListed) && r.Header.Get("If-Range") == "":
 		ts.change(transferKey(r, r.URL.Path), func(t *transfer) { *t = transfer{} }) // rclone now drops its parts, and lists the file again
 		return errMayBeOtherVersion
 	case isRclone(r):

@@ -34,7 +34,7 @@ func TestASyncIsNotGivenTheListOfAnotherBroadcastThatHasFiles(t *testing.T) {
 	other.add(map[string][]byte{"flat": noise(10)})
 	page := other.origin.origin.Handler()
 	other.awaitRcloneList(page, "/archive/of/"+other.link.ID()+"/east/night/", "flat")
-	knownbug.Open(t, "A sync from an address that names no broadcast deletes the mirror's files once the peer has another broadcast with a file.", other.syncDeletesFrame(page, frameFolder))
+	knownbug.Open(t, "A sync from an address that names no broadcast deletes the mirror's files if another broadcast answers there on a computer with no record of the first.", other.syncDeletesFrame(page, frameFolder))
 }
 
 func TestASyncIsNotGivenAnOldListByTheFolderForCopies(t *testing.T) {
@@ -87,15 +87,18 @@ func TestTwoDownloadsAtOneAddressAreToldApart(t *testing.T) {
 	s := newSwarm(t, 3)
 	page := s.origin.origin.Handler()
 	s.addFrame(1000)
-	s.askAsWget(page, "Range", "")
+	s.askRclonePart(page, "bytes=0-499")
 	s.addFrame(1234)
 	s.awaitRcloneList(page, frameFolder, ">1234<")
-	s.askAsWget(page, "Range", "") // another wget
+	// Another rclone is refused once, and tries again.
+	s.askRclonePart(page, "bytes=0-499")
+	s.awaitRcloneList(page, frameFolder, ">1234<")
+	s.askRclonePart(page, "bytes=0-499")
 	var seen error
-	if status := s.askAsWget(page, "Range", "bytes=500-"); status == http.StatusPartialContent {
-		seen = errors.New("the first wget gets the rest of the correction")
+	if status := s.askRclonePart(page, "bytes=500-999"); status == http.StatusPartialContent {
+		seen = errors.New("the first rclone gets a part of the correction")
 	} else if status != http.StatusConflict {
-		t.Fatalf("wget gets %d", status)
+		t.Fatalf("rclone gets %d", status)
 	}
-	knownbug.Open(t, "If two copies of wget or rclone at one address fetch a file while it is corrected, one that resumes can join the halves of both versions.", seen)
+	knownbug.Open(t, "If two copies of rclone at one address fetch a file in several streams while it is corrected, one can join parts of both versions.", seen)
 }

@@ -29,23 +29,31 @@ func TestAMirrorIsNotGivenTheRestOfAnotherVersion(t *testing.T) {
 	page := s.origin.origin.Handler()
 	s.addFrame(1000)
 	s.askAsWget(page, "Range", "")
-	s.addFrame(1000)
-	s.await("the rest is refused", func() bool { return s.askAsWget(page, "Range", "bytes=500-") == http.StatusConflict })
-	s.askAsWget(page, "Range", "")
 	if status := s.askAsWget(page, "Range", "bytes=500-"); status != http.StatusPartialContent {
 		t.Errorf("the rest of the version that it has begun gives %d", status)
 	}
+	s.addFrame(1000)
+	s.await("the rest is refused", func() bool { return s.askAsWget(page, "Range", "bytes=500-") == http.StatusConflict })
+	if status := s.askAsWget(page, "Range", ""); status != http.StatusOK {
+		t.Errorf("another wget at that address gets %d for the whole correction", status)
+	}
+	if status := s.askAsWget(page, "Range", "bytes=500-"); status != http.StatusConflict {
+		t.Errorf("the first wget then gets %d for the rest", status)
+	}
+}
+
+// askRclonePart returns the status of a download of a part of the frame.
+func (s *swarm) askRclonePart(page http.Handler, ranges string) int {
+	return s.askAsRclone(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set("Range", ranges)
+		page.ServeHTTP(w, r)
+	}), http.MethodGet, "/archive/files/"+frame).Code
 }
 
 func TestRcloneGetsAnyPartOfTheVersionThatItHasListed(t *testing.T) {
 	s := newSwarm(t, 3)
 	page := s.origin.origin.Handler()
-	part := func(ranges string) int {
-		return s.askAsRclone(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.Header.Set("Range", ranges)
-			page.ServeHTTP(w, r)
-		}), http.MethodGet, "/archive/files/"+frame).Code
-	}
+	part := func(ranges string) int { return s.askRclonePart(page, ranges) }
 	s.addFrame(1000)
 	for _, look := range [][2]string{{"PROPFIND", frameFolder}, {"PROPFIND", "/archive/files/" + frame}, {"HEAD", "/archive/files/" + frame}} {
 		s.addFrame(1000)

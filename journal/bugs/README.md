@@ -258,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A long exposure brought sound from the time off air into the show](long-exposure-carries-off-air-sound.md)
 - [A mirror listed versions that it then said were not there](mirror-404-for-many-versions.md)
 - [A second withdrawal moved a name's date back](mirror-date-goes-back.md)
+- [A mirror followed the peer to its next broadcast](mirror-follows-next-broadcast.md)
 - [A viewer on a narrow line kept free slots from the queue](narrow-viewer-keeps-slots.md)
 - [A keeper that was open in both address families was called in only one](keeper-called-in-one-family.md)
 - [A keeper's start deleted its owner's files in `archive/incoming`](keeper-deletes-owners-files.md)

@@ -63,7 +63,7 @@ func (d *Daemon) claimForOrigin() error {
 // that it shows whose the others are if moving them is cut short.
 func (d *Daemon) originFiles() []string {
 	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool {
-		return name == portsFile || name == driveFile || name == string(datadir.OriginKey)
+		return name == portsFile || name == mirroredFile || name == driveFile || name == string(datadir.OriginKey)
 	})
 	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
