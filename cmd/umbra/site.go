@@ -48,7 +48,7 @@ func newSiteCommand() *cobra.Command {
 		if old, err := os.ReadFile(home); err == nil && !bytes.Contains(old, []byte(site.Signature)) {
 			return fmt.Errorf("%s is not umbra's page, so it is left alone. Give --out a folder of its own", home)
 		}
-		if err := secret.CheckFolder(*out); err != nil {
+		if err := secret.CheckFolder(cmd.Context(), *out); err != nil {
 			return fmt.Errorf("%w. The page's folder is for publishing, so give --out a folder of its own, and never a data folder", err)
 		}
 		node, err := site.Node(cmd.Context(), umbra.Source)

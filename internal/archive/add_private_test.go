@@ -1,6 +1,9 @@
 package archive_test
 
 import (
+	"archive/zip"
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -153,5 +156,28 @@ func TestAddAtTheOriginTakesPathsThatAreNotUTF8(t *testing.T) {
 	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, ignore))
 	if got := paths(a.list(catalogue.Filter{})); !slices.Equal(got, []string{"east/caf%E9.txt", "east/night/caf%E9.txt"}) {
 		t.Errorf("the archive has %q", got)
+	}
+}
+
+func TestAddFindsASecretLateInALargeZIP(t *testing.T) {
+	a := newAdder(t)
+	pack := func(log string) []byte {
+		var out bytes.Buffer
+		w := zip.NewWriter(&out)
+		for i, content := range append(slices.Repeat([][]byte{make([]byte, 16<<10)}, 1100), []byte(log)) {
+			member, err := w.Create(fmt.Sprint(i))
+			must(t, err)
+			member.Write(content)
+		}
+		must(t, w.Close())
+		return out.Bytes()
+	}
+	night := frames(t, map[string][]byte{"clean.zip": pack("a log"), "leaky.zip": pack("http://127.0.0.1:7480/#token=0123456789abcdef")})
+	if names, err := planned(t, station.AddJob{Paths: []string{night}}); err == nil || !slices.Equal(names, []string{"night/clean.zip"}) {
+		t.Errorf("a dry run plans %q, and gives %v", names, err)
+	}
+	err := a.addAs(t.Context(), a.authority(), station.AddJob{Paths: []string{night}, Receipt: a.receipt}, ignore)
+	if got := paths(a.list(catalogue.Filter{})); err == nil || !slices.Equal(got, []string{"east/night/clean.zip"}) {
+		t.Errorf("add gives %v, and the archive has %q", err, got)
 	}
 }

@@ -105,7 +105,7 @@ type adder struct {
 	known        map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
 	registered   map[string]bool             // the names that this job has had an entry signed for
 	read         map[file]version            // the files that were found, and that this job has read
-	harmless     map[file]bool               // the files in which the last scan found no secret
+	searched     map[file]error              // what the search for secrets gave, for the files of the last scan
 	unread       int                         // files that a watch has yet to compare with the receipt
 	withdrawn    map[version]bool            // as the origin said when this job added them
 	reported     map[version]bool
@@ -140,7 +140,8 @@ func (j *AddJob) Check() (err error) {
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
-		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
+		searched: map[file]error{},
+		AddJob:   job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
 		left: map[file]sighting{}, failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}

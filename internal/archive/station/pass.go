@@ -182,7 +182,7 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 	var builder store.Builder
 	to := min(from+store.MaxBytes, b.size)
 	err := b.each(from, to, func(index int, part io.Reader, length int64) error {
-		if err := p.checkContent(b.files[index]); err != nil {
+		if err := p.checkContent(ctx, b.files[index]); err != nil {
 			return err
 		}
 		return copyAll(hashes{ctx, &builder, sums[index]}, part, length, p.buf)

@@ -47,6 +47,10 @@ func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
 		for _, f := range sameName {
 			event := AddEvent{Event: "unchanged", Item: s.item(f.name), Size: &f.size, Time: new(time.Unix(0, f.listedTime()).UTC())}
 			if slices.Contains(left, f) {
+				if err := s.checkContent(ctx, f); isSecret(err) {
+					s.fail(f, err)
+					continue
+				}
 				event.Event, files, bytes = "planned", files+1, bytes+f.size
 				if len(s.inReceipt(f)) > 0 {
 					event.Error = "the receipt has a later version, which it would replace"

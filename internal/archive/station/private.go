@@ -1,6 +1,7 @@
 package station
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -42,13 +43,29 @@ func (own ownFiles) hasFolderAbove(path string) bool {
 	return false
 }
 
-// checkContent fails for a file that holds a secret, or cannot be read to tell.
-func (s *adder) checkContent(f file) error {
+// checkStart is secret.CheckStart, unless the file has been searched before.
+func (s *adder) checkStart(f file) error {
 	s.mu.Lock()
-	harmless := s.harmless[f]
+	outcome, searched := s.searched[f]
 	s.mu.Unlock()
-	if harmless {
-		return nil
+	if searched && (outcome == nil || outcome == secret.ErrUnfinished) {
+		return outcome
 	}
-	return secret.CheckFile(f.path)
+	return secret.CheckStart(f.path)
 }
+
+// checkContent fails for a file that holds a secret, or cannot be read to tell.
+func (s *adder) checkContent(ctx context.Context, f file) error {
+	err := s.checkStart(f)
+	if err == secret.ErrUnfinished {
+		err = secret.CheckFile(ctx, f.path)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		s.searched[f] = nil
+	}
+	return err
+}
+
+func isSecret(err error) bool { return errors.As(err, new(secret.Found)) }

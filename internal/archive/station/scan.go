@@ -13,7 +13,6 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/secret"
 )
 
 const (
@@ -76,7 +75,7 @@ func (f file) unchanged() error {
 // scan lists the files at and below the paths. A path itself may be a symbolic
 // link, but none below it is followed: it could lead to something private.
 func (s *adder) scan() (files []file) {
-	own, exclusions, harmless := s.ownFiles(), s.exclusions(), map[file]bool{}
+	own, exclusions, searched := s.ownFiles(), s.exclusions(), map[file]error{}
 	for _, path := range s.Paths {
 		root, err := filepath.EvalSymlinks(path)
 		if err != nil {
@@ -118,20 +117,20 @@ func (s *adder) scan() (files []file) {
 				s.trouble(fileLocation{name, at}, "failed", catalogue.CheckName(name))
 			default:
 				f := fileOf(name, at, info)
-				err := s.checkContent(f)
-				if errors.As(err, new(secret.Found)) {
+				err := s.checkStart(f)
+				if isSecret(err) {
 					s.trouble(f.source(), passOver, err)
 					break
 				}
-				// One that cannot be read now, as while another program has it open, is checked again before it is sent.
-				files, harmless[f] = append(files, f), err == nil
+				// One that is large, or cannot be read now, as while another program has it open, is checked again before it is sent.
+				files, searched[f] = append(files, f), err
 			}
 			return nil
 		})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.harmless = harmless
+	s.searched = searched
 	return files
 }
 

@@ -3,11 +3,18 @@ package secret
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"bytes"
+	"compress/bzip2"
 	"compress/gzip"
+	"context"
+	"errors"
 	"io"
+	"math"
 	"os"
 
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -15,75 +22,146 @@ import (
 const (
 	// headBytes are searched of a file that is not text, such as a frame.
 	headBytes = 16 << 10
-	// mostBytes are searched of a text, and of all that one file has packed.
-	mostBytes = 16 << 20
-	// mostLayers of packing are opened, which is enough for a compressed log in a compressed tar file.
-	mostLayers = 3
+	// A text is searched in windows of windowBytes, which overlap by headBytes.
+	windowBytes = 1 << 20
+	// quickBytes is how much CheckStart reads and unpacks.
+	quickBytes = 16 << 20
+	// maxInnerZIP bounds a ZIP file inside another packed file, which must be held in memory.
+	maxInnerZIP = 64 << 20
+	// mostLayers of packing are opened, which is enough for a compressed log in a compressed tar file in a ZIP file.
+	mostLayers = 4
 )
 
+// ErrUnfinished says that CheckStart has found nothing, and that the file needs CheckFile.
+var ErrUnfinished = errors.New("only its start has been searched")
+
 // CheckFile fails with Found if a file holds a secret, and with the cause if it cannot be read.
-func CheckFile(path string) error {
+// It unpacks all of a packed file, which can take minutes.
+func CheckFile(ctx context.Context, path string) error { return check(ctx, path, math.MaxInt64) }
+
+// CheckStart is CheckFile for a caller that cannot wait. It fails with ErrUnfinished for a long text or a large packed file.
+func CheckStart(path string) error { return check(context.Background(), path, quickBytes) }
+
+func check(ctx context.Context, path string, limit int64) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	s := search{left: mostBytes}
-	start, err := s.read(file, mostLayers)
-	if info, statErr := file.Stat(); statErr == nil && bytes.HasPrefix(start, []byte("PK")) {
-		s.readZIP(file, info.Size())
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	if s.found != "" {
-		return s.found
-	}
-	return err
+	s := &search{ctx: ctx, file: file, left: limit}
+	s.read(io.NewSectionReader(s, 0, info.Size()), mostLayers)
+	return s.outcome
 }
 
 // search looks through one file. It passes over packed data that is damaged, since that is no reason to keep the file out.
 type search struct {
-	left  int64 // of mostBytes
-	found Found
+	ctx     context.Context
+	file    *os.File
+	left    int64 // bytes that it may still read, in all layers
+	outcome error // the first reason to stop
 }
 
-// read searches a stream, and returns its first bytes.
-func (s *search) read(stream io.Reader, layers int) (start []byte, err error) {
-	if start, err = io.ReadAll(io.LimitReader(stream, headBytes)); err != nil {
-		s.look(start)
-		return start, err
+func (s *search) stop(reason error) {
+	if s.outcome == nil {
+		s.outcome = reason
 	}
-	whole := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(start), stream), N: s.left}
+}
+
+// ReadAt reads the file itself, whose errors must not pass for damage in what it has packed.
+func (s *search) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := s.file.ReadAt(p, offset)
+	if err != io.EOF {
+		s.stop(err)
+	}
+	return n, err
+}
+
+// layer is a stream that ends when the search does.
+type layer struct {
+	*search
+	stream io.Reader
+}
+
+func (l layer) Read(p []byte) (int, error) {
+	if l.stop(l.ctx.Err()); l.left <= 0 {
+		l.stop(ErrUnfinished)
+	}
+	if l.outcome != nil {
+		return 0, l.outcome
+	}
+	n, err := l.stream.Read(p)
+	l.left -= int64(n)
+	return n, err
+}
+
+// read searches a stream, and so many layers of what it has packed.
+func (s *search) read(stream io.Reader, layers int) {
+	start, _ := io.ReadAll(io.LimitReader(layer{s, stream}, headBytes))
+	whole := bufio.NewReader(io.MultiReader(bytes.NewReader(start), layer{s, stream}))
 	text, _, _ := transform.Bytes(decoder(), start)
+	s.look(text)
+	begins := func(magic string) bool { return layers > 0 && bytes.HasPrefix(start, []byte(magic)) }
 	switch {
-	case layers > 0 && bytes.HasPrefix(start, []byte("\x1f\x8b")):
+	case begins("\x1f\x8b"):
 		if unpacked, err := gzip.NewReader(whole); err == nil {
 			s.read(unpacked, layers-1)
 		}
+	case begins("\xfd7zXZ\x00"):
+		if unpacked, err := xz.NewReader(whole); err == nil {
+			s.read(unpacked, layers-1)
+		}
+	case begins("\x28\xb5\x2f\xfd"):
+		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); err == nil {
+			defer unpacked.Close()
+			s.read(unpacked, layers-1)
+		}
+	case begins("BZh"):
+		s.read(bzip2.NewReader(whole), layers-1)
+	case begins("PK\x03\x04"):
+		content, isFile := stream.(*io.SectionReader)
+		if !isFile {
+			held, _ := io.ReadAll(io.LimitReader(whole, maxInnerZIP))
+			content = io.NewSectionReader(bytes.NewReader(held), 0, int64(len(held)))
+		}
+		s.readZIP(content, layers-1)
 	case layers > 0 && len(start) > 262 && string(start[257:262]) == "ustar":
 		members := tar.NewReader(whole)
-		for _, err := members.Next(); err == nil && s.left > 0; _, err = members.Next() {
+		for _, err := members.Next(); err == nil; _, err = members.Next() {
 			s.read(members, layers-1)
 		}
 	case len(start) == headBytes && isText(text):
-		text, err = io.ReadAll(transform.NewReader(whole, decoder()))
+		s.readText(transform.NewReader(whole, decoder()))
 	}
-	s.look(text)
-	return start, err
 }
 
-func (s *search) readZIP(file io.ReaderAt, size int64) {
-	members, _ := zip.NewReader(file, size)
-	for i := 0; members != nil && i < len(members.File) && s.left > 0; i++ {
+func (s *search) readZIP(content *io.SectionReader, layers int) {
+	members, _ := zip.NewReader(content, content.Size())
+	for i := 0; members != nil && i < len(members.File) && s.outcome == nil; i++ {
 		if member, err := members.File[i].Open(); err == nil {
-			s.read(member, mostLayers-1)
+			s.read(member, layers)
 			member.Close()
 		}
 	}
 }
 
+func (s *search) readText(text io.Reader) {
+	var window bytes.Buffer
+	for {
+		_, err := io.CopyN(&window, text, windowBytes)
+		if s.look(window.Bytes()); err != nil {
+			return
+		}
+		window.Next(window.Len() - headBytes)
+	}
+}
+
 func (s *search) look(text []byte) {
-	s.left -= int64(len(text))
-	if s.found == "" {
-		s.found = kindIn(text)
+	if found := kindIn(text); found != "" {
+		s.outcome = found
 	}
 }
 

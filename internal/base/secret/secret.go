@@ -3,6 +3,7 @@
 package secret
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -79,16 +80,16 @@ func (f Found) Error() string { return "it holds " + string(f) }
 
 // CheckFolder fails, naming the file, if a folder or one below it has a secret. It passes
 // over what it cannot read, since the same user cannot publish that either.
-func CheckFolder(path string) error {
+func CheckFolder(ctx context.Context, path string) error {
 	return fs.WalkDir(os.DirFS(path), ".", func(name string, _ fs.DirEntry, _ error) error {
 		at := filepath.Join(path, name)
 		if info, err := os.Stat(at); err != nil || !info.Mode().IsRegular() {
 			return nil
 		}
-		if found, ok := errors.AsType[Found](CheckFile(at)); ok {
+		if found, ok := errors.AsType[Found](CheckFile(ctx, at)); ok {
 			return fmt.Errorf("%s: %w", at, found)
 		}
-		return nil
+		return ctx.Err()
 	})
 }
 

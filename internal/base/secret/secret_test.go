@@ -17,7 +17,7 @@ func holdsSecret(t *testing.T, content string) bool {
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := CheckFile(path)
+	err := CheckFile(t.Context(), path)
 	if err != nil && !errors.As(err, new(Found)) {
 		t.Fatal(err)
 	}
