@@ -74,7 +74,7 @@ func (o *Origin) Status() Status {
 	if r := o.registrar.Load(); r != nil {
 		s.Origin.Status = r.Status()
 		s.fill(r.Node)
-		s.Keepers = max(0, s.Keepers-s.Origin.Takers.Silent)
+		s.Keepers = r.KeepersUp()
 	} else {
 		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
 		s.Origin.LossesUnknown = o.feed.Unknown()

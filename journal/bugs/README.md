@@ -364,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An export of a span did not name chunks that may be from off air](export-span-hides-doubts.md)
 - [An export reported gaps in a file that lacked no frame](export-false-gaps.md)
 - [`get` with a receipt and no list changed the dates of good files](get-redates-good-files.md)
+- [The console counted a keeper again that had gone](gone-keeper-counted-again.md)
 - [rclone was refused large files that had been corrected](rclone-streams-refused.md)
 - [An export destroyed another program's `.part` file](export-destroys-part-file.md)
 - [The export left out what a gateway's players had seen in a split](export-drops-what-gateway-showed.md)

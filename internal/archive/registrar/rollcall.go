@@ -29,6 +29,8 @@ const (
 	ampleHosts = placement.Quorum + 2
 	// A keeper is silent once a call has had no answer for silentAfter. The first call needs a handshake, and gets longer.
 	silentAfter = 2 * time.Second
+	// believedFor is how long gossip alone shows that a keeper is up. It leaves a survey time to show the contrary within 10 s.
+	believedFor = 8 * time.Second
 	// callEvery does not grow or shrink with the tick, since it is the operator who waits.
 	callEvery = time.Second
 )
@@ -39,6 +41,8 @@ type rollCall struct {
 	called map[rpc.Contact]*calledKeeper
 	// need is how many hosts the barest of a keeper's shelves is short of ampleHosts. The neediest keepers are watched.
 	need map[rpc.Contact]int
+	// complete says that there has been a time since the start at which every present keeper had answered, or was silent.
+	complete bool
 }
 
 // calledKeeper's times are in node time.
@@ -129,17 +133,34 @@ func (c *rollCall) ended(to rpc.Contact, answered bool) {
 	}
 }
 
-// result says, for each keeper that has answered or is silent, whether it answers.
-func (c *rollCall) result(now time.Duration) map[rpc.Contact]bool {
+// result says, for each present keeper that has answered or is silent, whether it answers. Late gossip, as after a split,
+// can make a keeper present that has long gone. So one that nobody has heard from lately is silent until it answers,
+// unless the roll call is still working through the keepers, or they are too many for it.
+func (c *rollCall) result(now time.Duration, present []*placement.Keeper) map[rpc.Contact]bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answers := map[rpc.Contact]bool{}
-	for to, state := range c.called {
-		if state.answered || state.silent(now) {
-			answers[to] = !state.silent(now)
+	for _, k := range present {
+		if state := c.called[rpc.To(k)]; state != nil && (state.answered || state.silent(now)) {
+			answers[rpc.To(k)] = !state.silent(now)
+		} else if c.complete && len(present) <= maxWatched && k.Silence > believedFor {
+			answers[rpc.To(k)] = false
 		}
 	}
+	c.complete = c.complete || len(answers) == len(present)
 	return answers
+}
+
+// KeepersUp counts the present keepers that are not silent.
+func (r *Registrar) KeepersUp() int {
+	present, _ := r.View(nil)
+	count := len(present)
+	for _, answering := range r.rollCall.result(r.Now(), present) {
+		if !answering {
+			count--
+		}
+	}
+	return count
 }
 
 func (c *rollCall) setNeed(need map[rpc.Contact]int) {

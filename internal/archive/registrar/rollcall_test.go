@@ -27,7 +27,7 @@ func noticesDeath(t *testing.T, roll *rollCall, present []*placement.Keeper, k *
 			roll.ended(to, to != rpc.To(k) || now < dies)
 		}
 	}
-	answers, called := roll.result(checked)[rpc.To(k)]
+	answers, called := roll.result(checked, present)[rpc.To(k)]
 	return called && !answers
 }
 
@@ -52,5 +52,36 @@ func TestAmongManyKeepersTheHoldersOfBareShelvesAreWatchedAndTheOthersAreDated(t
 	const now = 70 * time.Second
 	if watched, all := roll.oldestAnswer(now, present[:100]), roll.oldestAnswer(now, present); watched > 5*time.Second || all != 30*time.Second {
 		t.Errorf("the oldest answer has the age %v among watched keepers, and %v among all", watched, all)
+	}
+}
+
+func TestLateGossipDoesNotBringBackAKeeperThatHasGone(t *testing.T) {
+	roll, keepers, now := new(rollCall), someKeepers(8), time.Duration(0)
+	gone, running, fresh := keepers[5], keepers[6], keepers[7]
+	fresh.Silence = 0
+	second := func(present []*placement.Keeper) {
+		now += callEvery
+		for _, to := range roll.next(now, present) {
+			if to != rpc.To(gone) {
+				roll.ended(to, true)
+			}
+		}
+		roll.result(now, present)
+	}
+	counts := func(k *placement.Keeper) bool {
+		answers, known := roll.result(now, keepers)[rpc.To(k)]
+		return answers || !known
+	}
+	if !counts(running) {
+		t.Error("a keeper is called silent before the roll call has begun")
+	}
+	for range 20 {
+		second(keepers[:5])
+	}
+	for waited := range 10 {
+		if counts(gone) || !counts(fresh) || waited > 0 && !counts(running) {
+			t.Errorf("after %d s, the keeper that has gone counts: %v, the new one: %v, and the running one: %v", waited, counts(gone), counts(fresh), counts(running))
+		}
+		second(keepers)
 	}
 }

@@ -112,7 +112,8 @@ func (r *Registrar) watch(ctx context.Context) {
 	var refused int64
 	var took time.Duration
 	for last := r.Now(); task.Sleep(ctx, r.Tick/6); {
-		latest, rested := r.rollCall.result(r.Now()), r.Now()-last
+		present, _ := r.View(nil)
+		latest, rested := r.rollCall.result(r.Now(), present), r.Now()-last
 		news := !maps.Equal(latest, answers) || refused != r.refusedBytes.Load()
 		if rested < max(r.Tick/3, surveyRestFactor*took) && (!news || rested < hurriedRestFactor*took) {
 			continue
