@@ -179,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A camera with a fast clock was held back, and passed for live](fast-clock-held-back.md)
 - [With feeds 3 s or more apart, a takeover lost seconds](feeds-apart-lose-seconds.md)
 - [A few hosts could hold every connection](few-hosts-hold-every-connection.md)
+- [A few hosts could use up a keeper's handshakes](few-hosts-use-up-handshakes.md)
 - [The fifth joiner from one address waited beside free slots](fifth-joiner-waits.md)
 - [Strangers could not fetch from a holder whose router filters only by address](filtered-holder-cannot-be-fetched.md)
 - [Firefox showed no picture of a stream with open GOPs](firefox-open-gop.md)

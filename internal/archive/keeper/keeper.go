@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"umbra/internal/base/disk"
-	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper/deletion"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
@@ -178,7 +178,7 @@ func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error 
 	defer k.store.Sweep(0)
 	repairs := &repairer{Keeper: k}
 	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand, k.recordWaitingChunks, k.recordWarrants)
-	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), tasks...)
+	return k.Node.Run(ctx, rpc.NewConnectionRate(connectionsPerSec, 2*connectionsPerSec), tasks...)
 }
 
 // Store is for reading what the keeper holds.

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/base/unit"
-
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
@@ -158,7 +156,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
-	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
+	admit := rpc.NewConnectionRate(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
 		r.followPartner, r.keepDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
 }

@@ -28,6 +28,13 @@ var (
 // are allowed however fast the upload is, with two seconds' worth at once.
 const maxHandshakes, maxHandshakesPerHost = 1000, 200
 
+// A host that makes at most one handshake a second, and modestBurst at once, may overdraw the limits for all hosts by overdraft.
+// The others must wait until that is paid back, so they cannot crowd it out, and the rate in all stays the same.
+const (
+	modestBurst = 16
+	overdraft   = time.Second / 2
+)
+
 // connectionLimit counts inbound connections in all and by host, from the moment that their address is
 // verified.
 type connectionLimit struct {
@@ -37,19 +44,35 @@ type connectionLimit struct {
 	total, tcp     int
 	handshakes     *unit.Limiter
 	// handshakesOf outlasts a host's connections. Hosts share its places by a hash, so that it cannot grow.
-	handshakesOf map[byte]*unit.Limiter
+	handshakesOf map[byte]*hostPace
 }
 
-// mayShakeHands counts a handshake, unless there have been too many. The caller holds mu.
-func (d *connectionLimit) mayShakeHands(now time.Time, host netip.Prefix) bool {
+type hostPace struct{ most, modest *unit.Limiter }
+
+// NewConnectionRate returns a limit for Listen that admits burst connections at once, with the overdraft.
+func NewConnectionRate(perSecond float64, burst int) *unit.Limiter {
+	return unit.NewLimiter(perSecond, burst-min(int(perSecond*overdraft.Seconds()), burst/4))
+}
+
+// mayShakeHands counts a handshake, unless there have been too many, also for a further limit. The caller holds mu.
+func (d *connectionLimit) mayShakeHands(now time.Time, host netip.Prefix, further *unit.Limiter) bool {
 	if d.handshakes == nil {
-		d.handshakes, d.handshakesOf = unit.NewLimiter(maxHandshakes, 2*maxHandshakes), map[byte]*unit.Limiter{}
+		d.handshakes, d.handshakesOf = NewConnectionRate(maxHandshakes, 2*maxHandshakes), map[byte]*hostPace{}
 	}
 	place := byte(crc32.ChecksumIEEE(host.Addr().AsSlice()))
 	if d.handshakesOf[place] == nil {
-		d.handshakesOf[place] = unit.NewLimiter(maxHandshakesPerHost, 2*maxHandshakesPerHost)
+		d.handshakesOf[place] = &hostPace{unit.NewLimiter(maxHandshakesPerHost, 2*maxHandshakesPerHost), unit.NewLimiter(1, modestBurst)}
 	}
-	return d.handshakesOf[place].Allow(now) && d.handshakes.Allow(now)
+	own := d.handshakesOf[place]
+	var credit time.Duration
+	if own.modest.Allow(now) {
+		credit = overdraft
+	}
+	takes := func(limit *unit.Limiter) bool {
+		_, ok := limit.Reserve(now, 1, credit)
+		return ok
+	}
+	return own.most.Allow(now) && takes(d.handshakes) && takes(further)
 }
 
 // hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
@@ -85,7 +108,7 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 	if v == nil {
 		v = &hostUsage{limit: d}
 	}
-	if !quicPlaces.Admits(d.total, v.connections) || !d.mayShakeHands(task.Now(ctx), host) || !d.newConnections.Allow(task.Now(ctx)) {
+	if !quicPlaces.Admits(d.total, v.connections) || !d.mayShakeHands(task.Now(ctx), host, d.newConnections) {
 		return nil, ErrBusy
 	}
 	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1
@@ -105,7 +128,7 @@ func (d *connectionLimit) admitTCP(ctx context.Context, from netip.AddrPort) (_ 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
-	if v == nil || !tcpPlaces.Admits(d.tcp, v.tcp) || !d.mayShakeHands(task.Now(ctx), host) {
+	if v == nil || !tcpPlaces.Admits(d.tcp, v.tcp) || !d.mayShakeHands(task.Now(ctx), host, nil) {
 		return nil, nil
 	}
 	d.tcp, v.tcp = d.tcp+1, v.tcp+1

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/lab/knownbug"
 )
 
@@ -131,30 +132,27 @@ func TestEighteenHostsCannotHoldEveryConnection(t *testing.T) {
 
 func TestAFewHostsCannotUseUpTheHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// refusals counts how often a host that calls once a second is refused in 20 s, beside so many that call all the time.
-		refusals := func(greedy byte) (refused int) {
-			d := &connectionLimit{}
+		// The limits on new connections are none, a keeper's and an origin's.
+		for _, c := range []struct {
+			greedy byte
+			limit  *unit.Limiter
+		}{{4, nil}, {6, nil}, {1, NewConnectionRate(100, 200)}, {40, NewConnectionRate(100, 200)}, {2, NewConnectionRate(8, 48)}} {
+			d, refused := &connectionLimit{}, 0
 			calls := func(host byte) bool {
-				return d.mayShakeHands(time.Now(), netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 32))
+				return d.mayShakeHands(time.Now(), netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 32), c.limit)
 			}
 			for ms := range 20_000 {
 				time.Sleep(time.Millisecond)
-				for host := range greedy {
+				for host := range c.greedy {
 					calls(host)
 				}
 				if ms%1001 == 0 && !calls(100) { // out of step with the rate at which the others are let in
 					refused++
 				}
 			}
-			return refused
+			if refused > 0 {
+				t.Errorf("beside %d hosts that call all the time, %d of another's 20 calls are refused", c.greedy, refused)
+			}
 		}
-		if refused := refusals(4); refused > 0 {
-			t.Fatalf("four hosts are enough to have another refused %d times", refused)
-		}
-		var seen error
-		if refused := refusals(6); refused > 0 {
-			seen = fmt.Errorf("beside six such hosts, %d of 20 calls are refused", refused)
-		}
-		knownbug.Open(t, "Five or six hosts together can use up a keeper's handshakes, so that new fetchers wait or fail.", seen)
 	})
 }
