@@ -75,14 +75,6 @@ func (b *backlog) giveUp() {
 	s.Last.Waiting, s.Last.Unnamed, b.scanned, b.version = nil, 0, nil, b.version+1
 }
 
-// hasLost reports whether a chunk waited on a disk that the other origin no longer has.
-func (b *backlog) hasLost(name string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	one, ok := rangeOf(name)
-	return ok && slices.ContainsFunc(b.state.Gone.Waiting, one.Overlaps)
-}
-
 // counts returns the chunks that wait at the other origin, what it has itself counted as missing, and what is missing with its lost disks.
 func (b *backlog) counts() (waiting int64, last, gone rpc.Missing) {
 	b.mu.Lock()

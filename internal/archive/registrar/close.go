@@ -22,10 +22,11 @@ import (
 var ErrClosed = fmt.Errorf("%w: the archive has been closed for good", rpc.ErrRefused)
 
 var (
-	errNotCurrent = errors.New("the origin cannot tell yet whether it knows of all that was archived: start the earlier keepers or the other origin, or run 'umbra archive vouch'")
-	errStillAdded = errors.New("the show or some files are still being archived: end the broadcast, stop the stations, and wait until no second is waiting")
-	errFewSaved   = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
-	errFewHaveAll = errors.New("fewer than three hosts could be given the whole list: start more keepers")
+	errNotCurrent  = errors.New("the origin cannot tell yet whether it knows of all that was archived: start the earlier keepers or the other origin, or run 'umbra archive vouch'")
+	errStillAdded  = errors.New("the show or some files are still being archived: end the broadcast, stop the stations, and wait until no second is waiting")
+	errNotCompared = errors.New("the two origins have not read each other yet, so one may hold seconds that the other has lost: check the line between them, or add --give-up")
+	errFewSaved    = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
+	errFewHaveAll  = errors.New("fewer than three hosts could be given the whole list: start more keepers")
 )
 
 // Closed reports whether the archive takes nothing more.
@@ -116,6 +117,9 @@ func (r *Registrar) stopAdding(ctx context.Context, how Closing) error {
 		return err
 	}
 	if err := r.awaitCurrent(ctx); err != nil {
+		return err
+	}
+	if err := r.awaitKeepers(ctx, errNotCompared, func() (bool, error) { return how.GiveUp || r.originsHaveCompared(), nil }); err != nil {
 		return err
 	}
 	// In one tick, a show archives a chunk, and a station that has just started makes itself known.

@@ -85,6 +85,9 @@ func (f *Feed) open(ctx context.Context, base disk.FS) (disk.FS, error) {
 // Close writes what is still only in memory, if the disk takes it.
 func (f *Feed) Close() {
 	if s := f.spool.Load(); s != nil {
+		for _, c := range f.followed.takeAll() {
+			s.putFollowed(c) // the next run deletes those that are archived
+		}
 		s.fs.Flush()
 	}
 }

@@ -198,11 +198,20 @@ func (r *Registrar) readPartner(ctx context.Context) {
 		if inTouch && !r.knowsEarlierRuns() {
 			assurance, _ = rpc.AskAssurance.Call(ctx, r.Endpoint, at, r.checkpointer.runID()) // the next round asks again
 		}
-		if !inTouch || r.Gossip.ReadOrigin(ctx, at) != nil {
+		if !inTouch {
+			continue
+		}
+		followed := r.stream.followedBeforeReading(ctx, report.Run)
+		if r.Gossip.ReadOrigin(ctx, at) != nil {
 			continue
 		}
 		// The report must be of the run that was read, and from before the reading.
-		if _, err := r.confer(ctx); err != nil || !r.noteRead(report.Run) {
+		_, err := r.confer(ctx)
+		_, after, _ := r.other()
+		if err != nil || after.Run != report.Run {
+			continue
+		}
+		if r.stream.adoptLost(ctx, followed, report.Unarchived, after.Unarchived); !r.noteRead(report.Run) {
 			continue
 		}
 		if assurance.Vouched {

@@ -34,7 +34,7 @@ func (s *stream) salvage(ctx context.Context) {
 	var looked, searched catalogue.Heads
 	var other othersChunks
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
-		s.keepFollowed()
+		s.keepFollowed(ctx)
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		before := other
 		other = s.othersChunks()
