@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 
 	"umbra/internal/app/launch"
 	"umbra/internal/base/lacking"
+	"umbra/lab/check"
 	"umbra/lab/fabric"
 	"umbra/lab/report"
 )
@@ -68,18 +70,39 @@ type labReport struct {
 }
 
 // play fails the test for any violation.
-func (lab labBinary) play(t *testing.T, scenario string, flags ...string) (r labReport) {
-	path := filepath.Join(t.TempDir(), "report.json")
-	out, err := exec.Command(string(lab), append([]string{"run", scenario, "--worst", "--report", path}, flags...)...).CombinedOutput()
-	if t.Logf("%s", out); err != nil {
-		t.Fatal(err)
+func (lab labBinary) play(t *testing.T, scenario string, flags ...string) labReport {
+	return lab.playPrepared(t, scenario, func() []string { return flags })
+}
+
+// timeless are the violations that no slow machine excuses.
+var timeless = []string{
+	check.WrongBytes, check.NotRising, check.SilentSkip, check.FalseGap, check.TwoContents,
+	check.FalseArchived, check.ItemLost, check.SelfExit, check.OffAir,
+}
+
+// playPrepared calls prepare for the flags of each run. An overloaded lab has played another network than the scenario's,
+// so such a run is played again whatever its result. The last is judged whole, since umbra itself may cause the overload.
+func (lab labBinary) playPrepared(t *testing.T, scenario string, prepare func() (flags []string)) labReport {
+	const mostRuns = 3
+	for run := 1; ; run++ {
+		path := filepath.Join(t.TempDir(), "report.json")
+		out, failure := exec.Command(string(lab), append([]string{"run", scenario, "--worst", "--report", path}, prepare()...)...).CombinedOutput()
+		t.Logf("%s", out)
+		var r labReport
+		text, _ := os.ReadFile(path)
+		if err := json.Unmarshal(text, &r); err != nil {
+			t.Fatal(errors.Join(failure, err))
+		}
+		t.Logf("%+v", r.Extra)
+		wrong := slices.ContainsFunc(r.Violations, func(v report.Violation) bool { return slices.Contains(timeless, v.Kind) })
+		if r.Overloaded && !wrong && run < mostRuns {
+			continue
+		}
+		if failure != nil {
+			t.Fatal(failure)
+		}
+		return r
 	}
-	text, _ := os.ReadFile(path)
-	if err := json.Unmarshal(text, &r); err != nil {
-		t.Fatal(err)
-	}
-	t.Logf("%+v", r.Extra)
-	return r
 }
 
 func needCores(t *testing.T) {
@@ -147,18 +170,20 @@ func (lab labBinary) startPart(t *testing.T) (*exec.Cmd, string) {
 
 func (lab labBinary) machines(t *testing.T) {
 	needCores(t)
-	_, first := lab.startPart(t)
-	_, second := lab.startPart(t)
-	doomed, third := lab.startPart(t)
+	r := lab.playPrepared(t, "testdata/two-sites.toml", func() []string {
+		_, first := lab.startPart(t)
+		_, second := lab.startPart(t)
+		doomed, third := lab.startPart(t)
 
-	stranger := exec.Command(string(lab), "run", "../../scenarios/smoke.toml", "--machines", first)
-	stranger.Env = append(os.Environ(), secretVariable+"=not the right secret")
-	if out, _ := stranger.CombinedOutput(); stranger.ProcessState.ExitCode() != exitUnplayable {
-		t.Fatalf("a run with the wrong secret: %s", out)
-	}
+		stranger := exec.Command(string(lab), "run", "../../scenarios/smoke.toml", "--machines", first)
+		stranger.Env = append(os.Environ(), secretVariable+"=not the right secret")
+		if out, _ := stranger.CombinedOutput(); stranger.ProcessState.ExitCode() != exitUnplayable {
+			t.Fatalf("a run with the wrong secret: %s", out)
+		}
 
-	time.AfterFunc(36*time.Second, func() { doomed.Process.Kill() })
-	r := lab.play(t, "testdata/two-sites.toml", "--machines", fmt.Sprintf("east=%s,west=%s,east=%s", first, second, third), "--site-rtt", "east:west=80ms")
+		time.AfterFunc(36*time.Second, func() { doomed.Process.Kill() })
+		return []string{"--machines", fmt.Sprintf("east=%s,west=%s,east=%s", first, second, third), "--site-rtt", "east:west=80ms"}
+	})
 	if len(r.Faults) != 3 || r.Faults[0].Victims != 8 || r.Faults[2].Victims != 9 {
 		t.Errorf("the faults as played: %+v", r.Faults)
 	}
