@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,6 +45,9 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+	// A test starts up to four browsers, and a browser that is starved measures no upload.
+	flag.Parse()
+	flag.Set("test.parallel", fmt.Sprint(max(2, runtime.NumCPU()/5)))
 	os.Exit(m.Run())
 }
 
