@@ -15,6 +15,10 @@ const (
 	holdPercent  = 40
 	maxHeldBytes = 32 << 10
 
+	// A full chunk stays open until the next picture, if that is due within maxLinger. It may be the encoder's last,
+	// and the sound that follows its pictures then has no other chunk to go in.
+	maxLinger = media.Second / 4
+
 	// An AAC frame of digital silence takes about 6 bytes, and one of the faintest noise well over this.
 	silentFrameBytes = 16
 )
@@ -39,6 +43,7 @@ type cutter struct {
 	atOnce bool
 
 	open      bool
+	lingers   bool       // the open chunk has all its pictures
 	facts     chunkFacts // of the open chunk
 	made      time.Time  // its first picture
 	fragments uint32
@@ -54,18 +59,14 @@ type cutter struct {
 // break is always a keyframe. It returns how many AAC frames it left out because they overlap others.
 func (c *cutter) picture(p shot) (overlap int) {
 	f, init, isBreak := p.frame, p.init, p.isBreak
-	if isBreak {
+	if isBreak || c.lingers {
 		c.close()
+	}
+	if isBreak {
 		c.audio, c.lastSound = nil, 0
 		c.stretch++
 	}
-	for _, s := range p.sound {
-		if s.DTS > c.lastSound {
-			c.lastSound, c.audio = s.DTS, append(c.audio, s)
-		} else {
-			overlap++
-		}
-	}
+	overlap = c.addSound(p.sound)
 	ownCuts := p.second.id.IsZero()
 	if p.second.first || p.second.end || ownCuts && c.endsBefore(f) {
 		c.close()
@@ -94,10 +95,25 @@ func (c *cutter) picture(p shot) (overlap int) {
 
 	switch held := c.end() - c.video[0].DTS; {
 	case !ownCuts && !p.second.flush:
+	case ownCuts && c.full() && c.lastSound > 0 && (p.last || c.frameRate.interval() <= maxLinger):
+		c.flush()
+		c.lingers = true
 	case ownCuts && c.full():
 		c.close()
 	case first || c.atOnce || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):
 		c.flush()
+	}
+	return overlap
+}
+
+// addSound returns how many of the frames it left out because they overlap others.
+func (c *cutter) addSound(frames []media.Frame) (overlap int) {
+	for _, f := range frames {
+		if f.DTS > c.lastSound {
+			c.lastSound, c.audio = f.DTS, append(c.audio, f)
+		} else {
+			overlap++
+		}
 	}
 	return overlap
 }
@@ -126,13 +142,13 @@ func (c *cutter) write(p []byte) {
 	c.sink.Write(p)
 }
 
-// breakOff ends the open chunk before its time, if there is one.
+// breakOff ends the open chunk, if there is one, though the next picture has not come.
 func (c *cutter) breakOff() {
-	if c.open {
+	if c.open && !c.lingers {
 		c.debt, c.anchored = 0, false
 		c.sink.BreakOff()
-		c.close()
 	}
+	c.close()
 }
 
 // close ends the open chunk, if there is one.
@@ -141,7 +157,7 @@ func (c *cutter) close() {
 		return
 	}
 	c.flush()
-	c.open = false
+	c.open, c.lingers = false, false
 	c.sink.EndChunk()
 	c.facts.length, c.facts.interval = c.end()-c.start, c.frameRate.interval()
 	c.facts.gop = max(c.gop, c.end()-c.lastIDR)

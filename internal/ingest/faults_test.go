@@ -34,6 +34,7 @@ func TestSoundIsInStepAfterThePictureHasStoppedForLong(t *testing.T) {
 				}
 				c.shoot(i%30 == 0, frame)
 			}
+			r.finish(c.session, nil)
 			all := r.contents()
 			last := all[len(all)-1]
 			f := last.Audio[0]

@@ -130,6 +130,7 @@ func (in *input) dismiss() {
 func (in *input) detach() {
 	in.stall.Stop()
 	in.current.heldMore = in.current.mayHoldMore()
+	in.current.endSound()
 	in.cutter.close()
 	in.switcher.pause(in, false)
 	in.current = nil

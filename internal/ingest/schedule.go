@@ -24,8 +24,8 @@ const (
 
 // schedule decides where chunks begin and end, from the pictures' DTS alone.
 //
-// A chunk ends with its last picture, not with the first of the next: the frame rate says
-// that no other will fit. That takes one picture's time off every viewer's lag.
+// A chunk is full with its last picture, not with the first of the next: the frame rate says
+// that no other will fit. So the viewers of a slow camera need not wait for its next picture.
 type schedule struct {
 	frameRate frameRate
 	lastDTS   media.Ticks

@@ -43,6 +43,7 @@ type session struct {
 
 	// Owned by the reader's goroutine.
 	err      error // why the session must end
+	ended    bool  // all of its input has been read
 	began    time.Time
 	sets     elementary.ParameterSets
 	audio    media.Audio    // the latest sound format; it takes effect at the next keyframe
@@ -298,7 +299,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 		in.meter.settings(s.settings)
 	}
 	taken := shot{
-		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
+		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost, last: s.ended,
 		made: made.Add(-s.repairWait), held: held, unread: unread, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held + unread, burst: burst,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {

@@ -1,6 +1,6 @@
 package ingest
 
-// A session's sound. It never starts, ends or delays a chunk: it waits for the next picture.
+// A session's sound. It never starts or ends a chunk: it waits for the next picture, or for the session's end.
 
 import (
 	"errors"
@@ -139,6 +139,24 @@ func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 		}
 	}
 	return out
+}
+
+// endSound passes on the sound that came after the session's last picture. The caller holds in.mu.
+func (s *session) endSound() {
+	if s.unaired > 0 {
+		return // it follows pictures that were cut off
+	}
+	var sound []media.Frame
+	for _, f := range s.waiting.frames {
+		f.DTS += s.waiting.offset + s.shift
+		if f.format == s.settings.Audio && abs(f.DTS-s.in.cutter.lastDTS) <= maxExposure {
+			sound = append(sound, f.Frame)
+		}
+	}
+	if s.in.switcher.endSound(s.in, sound) < len(s.waiting.frames) {
+		s.skipSound(errors.New("it came after the picture had stopped"))
+	}
+	s.waiting.frames = nil
 }
 
 // dropBefore forgets the sound from before a picture at which the timeline starts again. If it were

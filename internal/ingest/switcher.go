@@ -18,6 +18,7 @@ type shot struct {
 	sound   []media.Frame // what came before it
 	init    []byte
 	isBreak bool
+	last    bool // the encoder is known to have hung up
 	made    time.Time
 	held    time.Duration
 	unread  time.Duration
@@ -133,6 +134,19 @@ func (sw *switcher) write(s shot) {
 	}
 	sw.cutter.anchors.wanted = sw.paired.Load()
 	sw.cutter.picture(s)
+}
+
+// endSound adds sound to an input's open chunk, if it has one. It returns how many frames it added.
+func (sw *switcher) endSound(in *input, sound []media.Frame) int {
+	if sw.onAir.Load() != in {
+		return 0
+	}
+	sw.mu.Lock()
+	defer sw.mu.Unlock()
+	if sw.onAir.Load() != in || !sw.cutter.open {
+		return 0
+	}
+	return len(sound) - sw.cutter.addSound(media.Shifted(sound, sw.shift))
 }
 
 // pause closes the open chunk of an input whose next picture is late. expected says that it is a slow camera's.

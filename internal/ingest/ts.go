@@ -84,6 +84,7 @@ func (s *session) demux(r io.Reader) error {
 		} else if read.err == ErrReplaced {
 			return read.err
 		} else if read.err != nil {
+			s.ended = true
 			s.fail(demuxer.Close())
 			return read.err
 		}

@@ -45,6 +45,7 @@ func TestTheSoundOfALongPauseIsKept(t *testing.T) {
 				c.shoot(at%media.Second == 0, frame)
 			}
 		}
+		r.finish(c.session, nil)
 		for _, content := range r.contents() {
 			kept += media.Ticks(len(content.Audio)) * aacFrame
 		}
@@ -58,30 +59,44 @@ func TestTheSoundOfALongPauseIsKept(t *testing.T) {
 	})
 }
 
-// ffmpeg gathers sound into packets, and sends the last of them after its last picture.
+// soundAfterPictures has an encoder send some sound, the pictures, and after a pause more sound. It returns how many of those frames are not kept.
+func soundAfterPictures(t *testing.T, pictures int, pause time.Duration) (missing int) {
+	const early, late = 5, 60
+	r := newRig(t)
+	c := r.camera("a")
+	c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+	for i := range media.Ticks(early + late) {
+		if i == early {
+			c.film(t, pictures, 30)
+			time.Sleep(pause)
+		}
+		c.sound(stampAt(i*aacFrame), []byte{1})
+	}
+	r.finish(c.session, nil)
+	missing = early + late
+	for _, content := range r.contents() {
+		missing -= len(content.Audio)
+	}
+	return missing
+}
+
+// ffmpeg gathers sound into packets, and sends the last of them after its last picture. That picture may have filled its chunk.
 func TestTheSoundThatComesAfterTheLastPictureIsKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const early, late = 5, 8
-		r := newRig(t)
-		c := r.camera("a")
-		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
-		for i := range media.Ticks(early + late) {
-			if i == early {
-				c.film(t, 10, 30)
+	for _, pictures := range []int{1, 10, 29, 30, 31, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			if missing := soundAfterPictures(t, pictures, 0); missing != 0 {
+				t.Errorf("after %d pictures, %d frames of sound are missing", pictures, missing)
 			}
-			c.sound(stampAt(i*aacFrame), []byte{1})
-		}
-		r.finish(c.session, nil)
-		kept := 0
-		for _, content := range r.contents() {
-			kept += len(content.Audio)
-		}
+		})
+	}
+}
+
+func TestTheSoundThatOutlastsThePictureIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var seen error
-		if kept < early {
-			t.Errorf("it kept %d of the %d frames of sound that came before the pictures", kept, early)
-		} else if kept < early+late {
-			seen = fmt.Errorf("it kept %d of %d frames of sound", kept, early+late)
+		if missing := soundAfterPictures(t, 10, 2*stallAfter); missing != 0 {
+			seen = fmt.Errorf("%d frames of sound are missing", missing)
 		}
-		knownbug.Open(t, "When an encoder hangs up, the sound that it sent after its last picture is not archived.", seen)
+		knownbug.Open(t, "If an encoder hangs up over a second after its last picture, or sends under four pictures a second, the sound after that picture is not archived.", seen)
 	})
 }
