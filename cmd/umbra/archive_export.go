@@ -55,7 +55,7 @@ func newArchiveExport() *cobra.Command {
 				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
 				part := chain.PartOf(p.items, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, EverySender: oneTelescope})
 				part.BeginAtKeyframe(whole)
-				p.items, numbers.spare = part.Show, spareAmong(p.items, part.Show)
+				p.items, numbers.spare, numbers.listed = part.Show, spareAmong(p.items, part.Show), p.items
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")
 				} else if len(p.items) == 0 && oneTelescope {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ type numbering struct {
 	// spare has the senders' chunks that the show does not need. It has a longer one of that second, or another telescope's.
 	spare  map[uint64]bool
 	clocks chain.Clocks
+	// listed has the span's chunks, whether they were written or not.
+	listed []catalogue.Item
 }
 
 // A gap is numbers that were not written, with both ends included.
@@ -31,16 +34,97 @@ func spareAmong(listed, show []catalogue.Item) map[uint64]bool {
 	return spare
 }
 
-// gaps leaves out those at which senders' own numbers or dates show that no second is missing. The chunks are in the file's order.
-func (n numbering) gaps(written []chain.Place) (gaps []gap) {
+// gaps takes the chunks in the file's order. Late seconds are numbered apart from the others, so the numbers between the two kinds stand for nothing.
+func (n numbering) gaps(written []chain.Place) []gap {
+	late := map[uint64]bool{}
+	for _, it := range n.listed {
+		late[it.Seq] = it.Place().SentLate()
+	}
+	unwritten := maps.Clone(late)
+	for _, at := range written {
+		late[at.Seq], unwritten[at.Seq] = at.SentLate(), false
+	}
+	all := slices.Sorted(maps.Keys(late))
+	gaps := n.gapsBesideLate(written)
+	for _, seq := range all {
+		if unwritten[seq] && !n.spare[seq] {
+			gaps = append(gaps, gap{seq, seq})
+		}
+	}
+	lowest, highest := all[0], all[len(all)-1]
+	if late[lowest] && n.first < lowest {
+		gaps = append(gaps, gap{n.first, lowest - 1})
+	}
+	if late[highest] && n.last > highest {
+		gaps = append(gaps, gap{highest + 1, n.last})
+	}
+	if live := slices.DeleteFunc(all, func(seq uint64) bool { return late[seq] }); len(live) > 0 {
+		if late[lowest] && n.first <= lowest {
+			n.first = live[0]
+		}
+		if late[highest] && n.last >= highest || len(written) > 0 && written[len(written)-1].SentLate() {
+			n.last = live[len(live)-1]
+		}
+		return joinGaps(n.liveGaps(written), gaps)
+	}
+	return joinGaps(nil, gaps)
+}
+
+// joinGaps appends the late gaps to the others. Those that overlap or touch become one.
+func joinGaps(live, late []gap) []gap {
+	slices.SortFunc(late, func(a, b gap) int { return cmp.Compare(a.from, b.from) })
+	all := live
+	for i, g := range late {
+		if last := len(all) - 1; i > 0 && g.from <= all[last].to+1 {
+			all[last].to = max(all[last].to, g.to)
+		} else {
+			all = append(all, g)
+		}
+	}
+	return all
+}
+
+// gapsBesideLate gives the seconds that are missing beside a late one the numbers that they would have had in its run.
+func (n numbering) gapsBesideLate(written []chain.Place) (gaps []gap) {
+	for i := 1; i < len(written); i++ {
+		switch last, next := written[i-1], written[i]; {
+		case n.isNextSecond(last, next):
+		case last.SentLate():
+			gaps = append(gaps, gap{last.Seq + 1, last.Seq + n.secondsBetween(last, next)})
+		case next.SentLate():
+			gaps = append(gaps, gap{next.Seq - min(next.Seq, n.secondsBetween(last, next)), next.Seq - 1})
+		}
+	}
+	return gaps
+}
+
+// secondsBetween returns how many are missing between two chunks. It is 1 if their clocks were never compared.
+func (n numbering) secondsBetween(last, next chain.Place) uint64 {
+	if from, to := last.Sent(), next.Sent(); from.Tape == to.Tape && to.Number > from.Number+1 {
+		return uint64(to.Number - from.Number - 1)
+	}
+	ahead, compared := n.clocks.Ahead(next, last.Clock())
+	if !compared {
+		return 1
+	}
+	return uint64(max(1, (next.Time.Sub(last.Time)-ahead).Round(time.Second)/time.Second-1))
+}
+
+// liveGaps leaves out those at which senders' own numbers or dates show that no second is missing, and those in which the file has late seconds.
+func (n numbering) liveGaps(written []chain.Place) (gaps []gap) {
+	meets := func(last, next chain.Place) bool {
+		return last.SentLate() || next.SentLate() || n.isNextSecond(last, next)
+	}
 	// The first and the last chunk count as joined to the file's ends.
 	type joins struct{ before, after bool }
 	joined := map[uint64]joins{}
 	for i, at := range written {
-		joined[at.Seq] = joins{i == 0 || n.isNextSecond(written[i-1], at), i == len(written)-1 || n.isNextSecond(at, written[i+1])}
+		if !at.SentLate() {
+			joined[at.Seq] = joins{i == 0 || meets(written[i-1], at), i == len(written)-1 || meets(at, written[i+1])}
+		}
 	}
 	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
-	beginsLate := len(written) > 0 && written[0].SentLate() && written[0].Seq != numbers[0]
+	beginsLate := len(written) > 0 && written[0].SentLate()
 	joined[n.first-1], joined[n.last+1] = joins{after: n.spare[n.first] || beginsLate}, joins{before: n.spare[n.last]}
 	last := n.first - 1
 	for _, seq := range numbers {

@@ -1,16 +1,15 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
-	"umbra/lab/knownbug"
 )
 
 func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
@@ -28,7 +27,7 @@ func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
 			record := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: 9, Number: seconds[seq]}, 0)}
 			written = append(written, chain.Place{Moment: chunk.Moment{Seq: seq}, Link: record.Link()})
 		}
-		if got := (numbering{1, 102, map[uint64]bool{2: true}, chain.Clocks{}}).gaps(written); !slices.Equal(got, c.want) {
+		if got := (numbering{1, 102, map[uint64]bool{2: true}, chain.Clocks{}, nil}).gaps(written); !slices.Equal(got, c.want) {
 			t.Errorf("with the chunks %v, the gaps are %v", c.written, got)
 		}
 	}
@@ -60,7 +59,7 @@ func TestLateNumbersMakeNoGapBesideAPlainEncodersChunks(t *testing.T) {
 		"displaced":                {[]chain.Place{plain(1, 1), plain(2, 2)}, nil},
 		"displaced, beside a hole": {[]chain.Place{plain(1, 1), plain(2, 2), plain(4, 4)}, []gap{{3, 3}}},
 		"filling a hole":           {[]chain.Place{plain(1, 1), late, plain(3, 3)}, nil},
-		"filling a part of a hole": {[]chain.Place{plain(1, 1), late, plain(4, 4)}, []gap{{2, 3}}},
+		"filling a part of a hole": {[]chain.Place{plain(1, 1), late, plain(4, 4)}, []gap{{101, 101}}},
 	} {
 		n := numbering{first: 1, last: 100, spare: map[uint64]bool{100: !slices.Contains(c.written, late)}, clocks: chain.Clocks{}}
 		if got := n.gaps(c.written); !slices.Equal(got, c.want) {
@@ -69,16 +68,31 @@ func TestLateNumbersMakeNoGapBesideAPlainEncodersChunks(t *testing.T) {
 	}
 }
 
-func TestAGapBesideLateSecondsIsGivenByTheNumbersThatItLacks(t *testing.T) {
-	late := chunk.Number(3, 1)
-	written := []chain.Place{sentSecond(1, 1, false).Place(), sentSecond(late, 3, true).Place(), sentSecond(4, 4, false).Place()}
-	gaps := numbering{first: 1, last: late, clocks: chain.Clocks{}}.gaps(written)
-	if len(gaps) == 0 {
-		t.Fatal("second 2 is missing, and no gap is reported")
+func TestAGapBesideLateSecondsHasOneNumberForEachMissingSecond(t *testing.T) {
+	late := chunk.Number(3, 100) // its run numbers second 0 so
+	live := func(seq uint64, second uint32) catalogue.Item { return sentSecond(seq, second, false) }
+	sentLate := func(second uint32) catalogue.Item { return sentSecond(late+uint64(second), second, true) }
+	for name, c := range map[string]struct {
+		written, unfetched []catalogue.Item
+		want               []gap
+	}{
+		"before them":         {[]catalogue.Item{live(1, 1), sentLate(3), live(4, 4)}, nil, []gap{{late + 2, late + 2}}},
+		"after them":          {[]catalogue.Item{live(1, 1), sentLate(2), live(3, 6)}, nil, []gap{{late + 3, late + 5}}},
+		"among them":          {[]catalogue.Item{live(1, 1), sentLate(2), sentLate(5)}, []catalogue.Item{sentLate(3)}, []gap{{late + 3, late + 4}}},
+		"the last of them":    {[]catalogue.Item{live(1, 1), sentLate(2)}, []catalogue.Item{sentLate(3), sentLate(4)}, []gap{{late + 3, late + 4}}},
+		"all of them":         {[]catalogue.Item{live(1, 1)}, []catalogue.Item{sentLate(2)}, []gap{{late + 2, late + 2}}},
+		"the last live chunk": {[]catalogue.Item{live(1, 1), sentLate(2), live(3, 3)}, []catalogue.Item{live(4, 4)}, []gap{{4, 4}}},
+	} {
+		n := numbering{first: 1, clocks: chain.Clocks{}, listed: slices.Concat(c.written, c.unfetched)}
+		for _, it := range n.listed {
+			n.last = max(n.last, it.Seq)
+		}
+		var written []chain.Place
+		for _, it := range c.written {
+			written = append(written, it.Place())
+		}
+		if got := n.gaps(written); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the gaps are %v, not %v", name, got, c.want)
+		}
 	}
-	var seen error
-	if slices.ContainsFunc(gaps, func(g gap) bool { return g.to >= 4 }) {
-		seen = fmt.Errorf("second 2 is missing, and the gaps are %v", gaps)
-	}
-	knownbug.Open(t, "An export can report a short gap beside a sender's late seconds as millions of chunks.", seen)
 }
