@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
@@ -30,9 +31,14 @@ func (b *Buffer) Missed(off offair.Stretches) (plans []*Succession) {
 // planLate settles the takes between two, and returns the plan for those that are to be archived, if any are.
 func (b *Buffer) planLate(before *Take, between []*Take, next *Take, off offair.Stretches) []*Succession {
 	var missed []*Take
+	var earliest unit.Instant
+	later := b.otherIsLater(before)
 	for _, t := range between {
-		t.settled = true
-		if t.Whole && !b.otherFills(t, before.Made) {
+		if t.settled = true; t.Break { // a stand-in goes back to its last keyframe, but the show lacked nothing before then
+			earliest = before.Made.Add(chunkTime)
+		}
+		made := max(t.Made, earliest)
+		if t.Whole && !b.otherFills(made, before.Made) && !b.otherFills(made.Add(later), before.Made.Add(later)) {
 			missed = append(missed, t)
 		}
 	}
@@ -51,11 +57,22 @@ func (b *Buffer) planLate(before *Take, between []*Take, next *Take, off offair.
 	return []*Succession{plan}
 }
 
-// otherFills reports whether the other origin has a chunk of its own for a take's time, as it does with another telescope or other cuts.
+// otherIsLater returns how much later the other origin has dated a take, or zero if it lacks it.
+func (b *Buffer) otherIsLater(t *Take) (later time.Duration) {
+	found := false
+	for _, d := range b.skew.otherPast {
+		if apart := d.made.Sub(t.Made); b.skew.same(d.print, t.print) && (!found || apart.Abs() < later.Abs()) {
+			later, found = apart, true
+		}
+	}
+	return later
+}
+
+// otherFills reports whether the other origin has a chunk of its own for a take's date, as it does with another telescope or other cuts.
 // That chunk may have begun at any time since the given one, because a camera's exposure can be long.
-func (b *Buffer) otherFills(t *Take, since unit.Instant) bool {
+func (b *Buffer) otherFills(made, since unit.Instant) bool {
 	return slices.ContainsFunc(b.skew.otherPast, func(d dated) bool {
-		return d.made > since && d.made.Sub(t.Made) < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
+		return d.made > since && d.made.Sub(made) < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
 	})
 }
 

@@ -1,29 +1,53 @@
 package slicer
 
 import (
-	"errors"
 	"testing"
 
-	"umbra/lab/knownbug"
+	"umbra/internal/base/unit"
 )
 
-// The acting origin shows east, and west stands in at the standby. Both have a keyframe every 2 s, and east's come 1.2 s earlier.
+// archivesAny reports whether a standby with its own chunks takes one for missed by the acting origin. The one with the print breakAt is a break.
+func archivesAny(acting, own history, breakAt uint64) bool {
+	var b Buffer
+	b.skew.otherPast, b.skew.ownPast = acting, own
+	for _, d := range own {
+		b.takes = append(b.takes, &Take{Start: Start{Made: d.made, Break: d.print == breakAt}, Whole: true, print: d.print})
+	}
+	return b.Missed(nil) != nil
+}
+
+// eachSecond dates chunks a second apart.
+func eachSecond(from unit.Instant, prints ...uint64) (h history) {
+	for i, print := range prints {
+		h.add(print, from+unit.Instant(i)*1e9)
+	}
+	return h
+}
+
+// The acting origin shows east, and west stands in at the standby. Both have a keyframe every 2 s, and may have the same bytes in between.
 func TestAStandbyArchivesNoStandInThatTheShowDidNotNeed(t *testing.T) {
-	archivesOfWest := func(prints ...uint64) bool {
-		var b Buffer
-		b.skew.otherPast = history{{print: 1, made: 8.8e9}, {print: 2, made: 9.8e9}, {print: 3, made: 10.8e9}, {print: 4, made: 11.8e9}}
-		b.skew.ownPast = history{{print: prints[0], made: 10e9}, {print: prints[1], made: 11e9}, {print: prints[2], made: 12e9}}
-		for _, d := range b.skew.ownPast {
-			b.takes = append(b.takes, &Take{Start: Start{Made: d.made, Telescope: "west"}, Whole: true, print: d.print})
+	for eastBegan := unit.Instant(8e9); eastBegan <= 12e9; eastBegan += 0.1e9 {
+		for _, west := range [][]uint64{{11, 12, 13}, {1, 12, 3}} {
+			if archivesAny(eachSecond(eastBegan, 1, 2, 3, 4), eachSecond(10e9, west...), 0) {
+				t.Errorf("with east from %d, it archives one of %v", eastBegan, west)
+			}
 		}
-		return b.Missed(nil) != nil
 	}
-	if archivesOfWest(11, 12, 13) {
-		t.Fatal("it archives a second even of a telescope whose pictures all differ")
+}
+
+// A stand-in starts from its last keyframe, which can be older than the last chunk of the telescope that it replaces.
+func TestAStandbyArchivesNoStandInFromBeforeItsOwnFeedStopped(t *testing.T) {
+	for keyframe := unit.Instant(8e9); keyframe <= 11e9; keyframe += 0.1e9 {
+		if archivesAny(eachSecond(10e9, 1, 2, 3, 4), append(eachSecond(10e9, 1), eachSecond(keyframe, 12, 3)...), 12) {
+			t.Errorf("it archives the stand-in's second from %d", keyframe)
+		}
 	}
-	var seen error
-	if archivesOfWest(1, 12, 3) {
-		seen = errors.New("it takes west's second with the keyframe for one that the show has missed")
+}
+
+func TestAStandbyArchivesWhatTheActingOriginMissedThoughTheirDatesDiffer(t *testing.T) {
+	for began := unit.Instant(8e9); began <= 12e9; began += 0.1e9 {
+		if !archivesAny(append(eachSecond(began, 1), eachSecond(began+2e9, 3, 4)...), eachSecond(10e9, 1, 2, 3, 4), 0) {
+			t.Errorf("with the other's dates from %d, it archives nothing", began)
+		}
 	}
-	knownbug.Open(t, "If two telescopes send the same bytes between their keyframes, a backup that loses the one on air can archive seconds of the other.", seen)
 }
