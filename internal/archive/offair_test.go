@@ -139,13 +139,33 @@ func TestARestartedOriginDropsWhatItSignedOffAirBeforeItMissedItsViewers(t *test
 	}
 }
 
-func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) { expectSetAside(t, true) }
+func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) { expectSetAside(t, 0, true) }
 
 // The show was ended at the other origin, while viewers played this one's seconds.
-func TestAnOriginDeletesNoSecondThatItHasSigned(t *testing.T) { expectSetAside(t, false) }
+func TestAnOriginDeletesNoSecondThatItHasSigned(t *testing.T) { expectSetAside(t, 0, false) }
 
-func expectSetAside(t *testing.T, assumed bool) {
-	s := newSwarm(t, 0)
+func TestTheArchiveIsNotCalledSafeWhileSecondsAreSetAside(t *testing.T) {
+	s := expectSetAside(t, 3, false)
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.awaitState("set-aside")
+	s.origin.stop()
+	s.origin.start()
+	s.awaitState("set-aside")
+	if got := s.origin.origin.Status().Origin.ChunksSetAside; got != 1 {
+		t.Errorf("it counts %d chunks", got)
+	}
+	must(t, os.RemoveAll(filepath.Join(s.origin.cfg.Dir, "archive", "maybe-on-air")))
+	s.awaitState("safe")
+}
+
+// expectSetAside returns a swarm whose keepers are off.
+func expectSetAside(t *testing.T, keepers int, assumed bool) *swarm {
+	s := newSwarm(t, keepers)
+	for _, h := range s.keepers {
+		h.stop()
+	}
 	data := noise(1000)
 	s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18}, [][]byte{data}))
 	s.await("it waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 1 })
@@ -154,6 +174,7 @@ func expectSetAside(t *testing.T, assumed bool) {
 		kept, _ := os.ReadFile(filepath.Join(s.origin.cfg.Dir, "archive", "maybe-on-air", catalogue.ChunkName(7, 1)))
 		return bytes.Equal(kept, data) && s.origin.origin.Status().Origin.ChunksWaiting == 0
 	})
+	return s
 }
 
 func TestAnEditionOfTheStreamsFolderHasNothingFromOffAir(t *testing.T) {

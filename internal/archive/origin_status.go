@@ -27,7 +27,7 @@ type OriginStatus struct {
 	Lost *int64 `json:"chunks_lost"`
 	// SecondsArchived is ChunksArchived with each second of the show counted once.
 	SecondsArchived int64 `json:"seconds_archived"`
-	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up, owed and safe.
+	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up, owed, set-aside and safe.
 	State string `json:"state"`
 }
 
@@ -105,6 +105,8 @@ func (s *OriginStatus) worst(caughtUp bool) string {
 		return "catching-up"
 	case slices.ContainsFunc(s.Owing, isOverdue):
 		return "owed"
+	case s.ChunksSetAside > 0:
+		return "set-aside"
 	}
 	return "safe"
 }

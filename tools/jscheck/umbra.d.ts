@@ -190,11 +190,12 @@ interface BackupStatus {
 }
 
 interface ArchiveAtOrigin {
-  state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "owed" | "safe";
+  state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "owed" | "set-aside" | "safe";
   owing?: Debtor[];
   seconds_archived: number;
   chunks_waiting: number;
   chunks_lost: number | null;
+  chunks_set_aside: number;
   losses_unknown: number;
   chunks_dropped: number;
   files_archived: number;

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -27,6 +29,9 @@ type offAir struct {
 	stretches []stretch
 	// Keepers have been taking chunks from reachedAt to placedAt, with no pause of wordWithin. Both are in node time.
 	reachedAt, placedAt time.Duration
+
+	counting sync.Mutex
+	setAside atomic.Int64 // the signed chunks in maybeOnAirDir
 }
 
 // stretch applies to the chunks that were signed before word of it came: those that earlier runs left, and those up to newest.
@@ -117,7 +122,27 @@ func (s *stream) setAside(item *spooled) error {
 		return cmp.Or(err, errNotSetAside)
 	}
 	s.Log.Warn("a chunk seems to be from off air, and is set aside", "folder", maybeOnAirDir, "chunk", item.File.Name)
+	s.feed.offAir.counting.Lock()
+	defer s.feed.offAir.counting.Unlock()
+	s.feed.offAir.setAside.CompareAndSwap(0, 1) // countSetAside goes on from there
 	return nil
+}
+
+// countSetAside reads the folder, since the operator may have emptied it. It reports whether it could.
+func (s *stream) countSetAside() bool {
+	o := &s.feed.offAir
+	o.counting.Lock()
+	defer o.counting.Unlock()
+	names, err := s.spool.fs.ReadDir(maybeOnAirDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	signed := slices.DeleteFunc(names, func(name string) bool {
+		one, isChunk := rangeOf(name)
+		return !isChunk || one.Run == 0
+	})
+	o.setAside.Store(int64(len(signed)))
+	return true
 }
 
 // maxUnsignedBytes bounds what SetAside keeps in one run, so that a source which is always too fast leaves the spool its room.
@@ -160,9 +185,12 @@ func (s *stream) stretchesWith(item *spooled) []stretch {
 
 // dropOffAir takes such chunks out of the spool without waiting for keepers, since a restart forgets the stretches.
 func (s *stream) dropOffAir(ctx context.Context) {
-	for seen := 0; task.Sleep(ctx, s.Tick/12); {
+	for seen, counted := 0, s.countSetAside(); task.Sleep(ctx, s.Tick/12); {
 		if count := len(s.feed.offAir.all()); count > seen && s.spool.dropIf(ctx, s.isOffAir, s.setAside) {
 			seen = count
+		}
+		if !counted || s.feed.offAir.setAside.Load() > 0 {
+			counted = s.countSetAside()
 		}
 	}
 }

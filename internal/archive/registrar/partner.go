@@ -105,6 +105,7 @@ func (r *Registrar) report() rpc.Report {
 	report.Unarchived = r.stream.spool.ranges(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Inherited = r.backlog.counts()
+	report.SetAside = r.stream.feed.offAir.setAside.Load()
 	unknown := r.stream.feed.CountUnknown(Unknown{})
 	report.LossesUnknown, report.OthersUnknown = unknown.Own, unknown.Other
 	return report

@@ -32,6 +32,8 @@ type Status struct {
 	ChunksDropped int64 `json:"chunks_dropped"`
 	// ChunksLost could be neither archived nor kept here, or their files were damaged.
 	ChunksLost int64 `json:"chunks_lost"`
+	// ChunksSetAside were signed, and are only on an origin's disk because they are taken to be from off air.
+	ChunksSetAside int64 `json:"chunks_set_aside"`
 	// LossesUnknown counts the times for which no origin can say how much was lost. ChunksLost is then only a lower bound.
 	LossesUnknown int64 `json:"losses_unknown"`
 	FilesArchived int64 `json:"files_archived"`
@@ -71,7 +73,8 @@ func (r *Registrar) Status() Status {
 	spool := r.stream.spool
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()
-	_, _, inTouch := r.other()
+	_, report, inTouch := r.other()
+	s.ChunksSetAside = r.stream.feed.offAir.setAside.Load() + report.SetAside
 	if !s.Closed {
 		s.Owing = r.debtors(inTouch)
 	}

@@ -40,6 +40,8 @@ type Report struct {
 	Inherited  Missing
 	// LossesUnknown counts the times for which it cannot say how much it lost, and OthersUnknown those that the other origin has ever reported.
 	LossesUnknown, OthersUnknown int64
+	// SetAside counts the chunks on its disk that it has signed, and takes to be from off air.
+	SetAside int64
 	// Telescopes names those for which it knows of a station.
 	Telescopes []string
 }

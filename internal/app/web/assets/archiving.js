@@ -26,6 +26,7 @@ const VERDICTS = {
   "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.${unknown(origin)}`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
   "owed": () => ["The archive may not have everything yet. Leave the origin running for these:", "degraded"],
+  "set-aside": (origin) => [`The archive and the replay lack ${plural(origin.chunks_set_aside, "second")} that seemed to be from after an end, though viewers may have seen that video. It is only in archive/maybe-on-air in an origin's data folder. Move it away or delete it.${unknown(origin)}`, "plain"],
   "safe": (origin) => [`${noRisk(origin.oldest_answer_s)}${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
 };
 
