@@ -79,6 +79,15 @@ func (f *folder) files() disk.FS {
 	})
 }
 
+// leftFree is the room that unwanted seconds leave for others, such as a camera's own files. It is at most a twentieth of a small drive.
+const leftFree = 2e9
+
+// nearlyFull is spool.Config.NearlyFull.
+func (f *folder) nearlyFull() bool {
+	size, free, err := drive.Bytes(f.path)
+	return err == nil && free < min(leftFree, size/20)
+}
+
 // check is spool.Config.Folder.
 func (f *folder) check() (int, error) {
 	f.mu.Lock()

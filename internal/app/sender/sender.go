@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
 	s.started = s.now()
 	s.spool, err = spool.Open(spool.Config{
-		FS: dir.files(), Folder: dir.check, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
+		FS: dir.files(), Folder: dir.check, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
 		Broadcast: cfg.Link.ID(), Given: uplink.Fingerprint(cfg.Link.ID(), cfg.Key), Accepted: cfg.Accepted,
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"umbra/internal/base/disk/drive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/wait"
 )
@@ -13,7 +14,7 @@ const driveCheckEvery = 3 * time.Second
 
 // checkPledgeFits refuses to raise the pledge above the size of the whole drive, which must be a typing mistake.
 func (v *viewer) checkPledgeFits(pledge int64) error {
-	size, free, err := driveBytes(v.Dir.Path)
+	size, free, err := drive.Bytes(v.Dir.Path)
 	if err == nil && size > 0 && pledge > max(size, v.settings.read().Keep) {
 		return fmt.Errorf("that is more than the whole drive, which holds %s and has %s free", gigabytes(size), gigabytes(free))
 	}
@@ -26,7 +27,7 @@ func (v *viewer) watchDrive(ctx context.Context) error {
 		var room int64
 		tooSmall := false
 		if k := v.keeper.Status().Keeper; k != nil && !k.Unmeasured && !k.Retiring && !k.DiskFull {
-			size, free, err := driveBytes(v.Dir.Path)
+			size, free, err := drive.Bytes(v.Dir.Path)
 			room = k.UsedBytes + free
 			tooSmall = err == nil && size > 0 && k.QuotaBytes > room
 		}

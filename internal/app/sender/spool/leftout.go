@@ -1,11 +1,12 @@
 package spool
 
-// The seconds that were not wanted. They stay until the user deletes them, or the recording needs their room.
+// The seconds that were not wanted. They stay until the user deletes them, or the drive runs short of room.
 
 import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"umbra/internal/base/disk"
 	"umbra/internal/base/unit"
@@ -69,6 +70,16 @@ func moveOut(fsys disk.FS, id sent.ID, stays bool) error {
 		return err
 	}
 	return fsys.Remove(from)
+}
+
+// yieldRoom makes room while the drive is nearly full. The recording waits for it, so it works in short turns.
+func (w *writer) yieldRoom() {
+	if time.Since(w.yieldedAt) < retryAfter {
+		return
+	}
+	w.yieldedAt = time.Now()
+	for time.Since(w.yieldedAt) < diskPatience && w.cfg.NearlyFull() && w.makeRoom() {
+	}
 }
 
 // makeRoom deletes the oldest second that was not wanted, and reports whether there was one.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +67,29 @@ func TestTheOldestUnwantedSecondsMakeRoomForTheRecording(t *testing.T) {
 		expectLeftOut(t, fsys, s.Tape(), "[3 4 5 6]")
 		fsys.SetFull(false)
 		expect(t, open(t, fsys), "[7:3 8:3] lost 0")
+	})
+}
+
+func TestUnwantedSecondsLeaveOtherProgramsRoomAndOwedOnesDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := configFor(fakedisk.New())
+		var excess atomic.Int64 // in seconds
+		cfg.NearlyFull = func() bool { return excess.Add(-1) >= 0 }
+		s := openAs(t, cfg)
+		s.Compare(Comparison{})
+		record(s, 6)
+		settleAll(s, sent.Unwanted)
+		record(s, 2)
+		for _, left := range []string{"[5 6]", "[]"} {
+			synctest.Wait()
+			excess.Store(4)
+			time.Sleep(time.Second)
+			expectLeftOut(t, cfg.FS, s.Tape(), left)
+		}
+		if status := s.Close(); status.CrowdedOut.Seconds != 6 {
+			t.Errorf("it says %+v", status)
+		}
+		expect(t, open(t, cfg.FS), "[7:3 8:3] lost 0")
 	})
 }
 

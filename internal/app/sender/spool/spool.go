@@ -25,6 +25,8 @@ type Config struct {
 	FS disk.FS
 	// Folder fails while the drive of FS is away. Its number rises whenever another folder may have come to be at that path.
 	Folder func() (int, error)
+	// NearlyFull reports whether that drive has so little room that other programs may soon fail to write.
+	NearlyFull func() bool
 	// Now is the tape's clock. It starts from the wall clock, and is never set.
 	Now  func() unit.Instant
 	Boot Boot

@@ -45,10 +45,11 @@ type writer struct {
 	waitedAt time.Time     // when it last returned
 
 	// Owned by the writer's goroutine.
-	drafts   map[*second]*draft
-	spare    []string // files that makeRoom may delete, oldest first
-	hasHome  bool     // the own tape's folder exists
-	failedAt time.Time
+	drafts    map[*second]*draft
+	spare     []string // files that makeRoom may delete, oldest first
+	hasHome   bool     // the own tape's folder exists
+	failedAt  time.Time
+	yieldedAt time.Time // when yieldRoom last ran
 }
 
 // draft is the file of a second that is not yet saved.
@@ -187,6 +188,7 @@ func (w *writer) pass() {
 			w.chores <- func() { w.leaveOut(c) }
 		}
 	}
+	w.yieldRoom()
 }
 
 // abandon closes a second's file, unless a chore has it.

@@ -1,9 +1,9 @@
-package viewer
+package drive
 
 import "golang.org/x/sys/windows"
 
-// driveBytes gives the size of the drive that holds a folder, and how much of it this user can still fill.
-func driveBytes(folder string) (size, free int64, err error) {
+// Bytes gives the size of the drive that holds a folder, and how much of it this user can still fill.
+func Bytes(folder string) (size, free int64, err error) {
 	name, err := windows.UTF16PtrFromString(folder)
 	if err != nil {
 		return 0, 0, err
