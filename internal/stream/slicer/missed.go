@@ -31,14 +31,13 @@ func (b *Buffer) Missed(off offair.Stretches) (plans []*Succession) {
 // planLate settles the takes between two, and returns the plan for those that are to be archived, if any are.
 func (b *Buffer) planLate(before *Take, between []*Take, next *Take, off offair.Stretches) []*Succession {
 	var missed []*Take
-	var earliest unit.Instant
-	later := b.otherIsLater(before)
+	var least time.Duration
+	there := b.othersDate(before)
 	for _, t := range between {
 		if t.settled = true; t.Break { // a stand-in goes back to its last keyframe, but the show lacked nothing before then
-			earliest = before.Made.Add(chunkTime)
+			least = chunkTime
 		}
-		made := max(t.Made, earliest)
-		if t.Whole && !b.otherFills(made, before.Made) && !b.otherFills(made.Add(later), before.Made.Add(later)) {
+		if t.Whole && !b.otherFills(before.Made, max(least, t.Made.Sub(before.Made))) && !b.otherFills(there, max(least, t.dated.Sub(before.dated))) {
 			missed = append(missed, t)
 		}
 	}
@@ -57,22 +56,22 @@ func (b *Buffer) planLate(before *Take, between []*Take, next *Take, off offair.
 	return []*Succession{plan}
 }
 
-// otherIsLater returns how much later the other origin has dated a take, or zero if it lacks it.
-func (b *Buffer) otherIsLater(t *Take) (later time.Duration) {
-	found := false
+// othersDate returns the other origin's date for a take, or this one's if the other lacks it.
+func (b *Buffer) othersDate(t *Take) unit.Instant {
+	date, found := t.Made, false
 	for _, d := range b.skew.otherPast {
-		if apart := d.made.Sub(t.Made); b.skew.same(d.print, t.print) && (!found || apart.Abs() < later.Abs()) {
-			later, found = apart, true
+		if b.skew.same(d.print, t.print) && (!found || d.made.Sub(t.Made).Abs() < date.Sub(t.Made).Abs()) {
+			date, found = d.made, true
 		}
 	}
-	return later
+	return date
 }
 
-// otherFills reports whether the other origin has a chunk of its own for a take's date, as it does with another telescope or other cuts.
-// That chunk may have begun at any time since the given one, because a camera's exposure can be long.
-func (b *Buffer) otherFills(made, since unit.Instant) bool {
+// otherFills reports whether the other origin has a chunk of its own for the time that is so long after a date, as it does with another
+// telescope or other cuts. That chunk may have begun at any time since the date, because a camera's exposure can be long.
+func (b *Buffer) otherFills(since unit.Instant, after time.Duration) bool {
 	return slices.ContainsFunc(b.skew.otherPast, func(d dated) bool {
-		return d.made > since && d.made.Sub(made) < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
+		return d.made > since && d.made.Sub(since)-after < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
 	})
 }
 

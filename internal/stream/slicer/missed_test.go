@@ -8,12 +8,16 @@ import (
 
 // archivesAny reports whether a standby with its own chunks takes one for missed by the acting origin. The one with the print breakAt is a break.
 func archivesAny(acting, own history, breakAt uint64) bool {
-	var b Buffer
+	return standbyWith(acting, own, breakAt).Missed(nil) != nil
+}
+
+func standbyWith(acting, own history, breakAt uint64) *Buffer {
+	b := new(Buffer)
 	b.skew.otherPast, b.skew.ownPast = acting, own
 	for _, d := range own {
-		b.takes = append(b.takes, &Take{Start: Start{Made: d.made, Break: d.print == breakAt}, Whole: true, print: d.print})
+		b.takes = append(b.takes, &Take{Start: Start{Made: d.made, Break: d.print == breakAt}, Whole: true, print: d.print, dated: d.made})
 	}
-	return b.Missed(nil) != nil
+	return b
 }
 
 // eachSecond dates chunks a second apart.
@@ -32,6 +36,17 @@ func TestAStandbyArchivesNoStandInThatTheShowDidNotNeed(t *testing.T) {
 				t.Errorf("with east from %d, it archives one of %v", eastBegan, west)
 			}
 		}
+	}
+}
+
+// Such seconds make the standby take its feed for the later one, so it dates the next ones back.
+func TestAStandbyArchivesNoStandInWhoseDatesItHasMoved(t *testing.T) {
+	b := standbyWith(eachSecond(8.75e9, 1, 2, 3, 4), eachSecond(10e9, 1, 12, 3), 0)
+	for _, take := range b.takes[1:] {
+		take.Made -= 1.25e9
+	}
+	if b.Missed(nil) != nil {
+		t.Error("it archives the stand-in's second")
 	}
 }
 
