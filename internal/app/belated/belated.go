@@ -28,6 +28,8 @@ const (
 	settledAfter = 3 * time.Second
 	// cutByEnd is how long before an end the chunk that it falls into may have begun. The show stops before that chunk, which leaves no hole to fill.
 	cutByEnd = 1500 * time.Millisecond
+	// shownWithin is how long after it was made a sender's second can still go on air.
+	shownWithin = 8 * time.Second
 	// toldWithin is how long an origin that does not answer may take to give a decision to keepers.
 	toldWithin = 10 * time.Second
 )
@@ -116,6 +118,7 @@ func (a Archive) judge(use func(judge)) {
 		if !lacksEnd {
 			j.node, j.local, j.choices = node, local, director.ChoicesAmong(append(logged, set.All()...))
 			j.offAir = node.TimesOffAir(set.ForgottenOffAir(logged))
+			j.silence = node.SourceSilence(local)
 			use(j)
 		}
 	})
@@ -128,6 +131,8 @@ type judge struct {
 	archive archive.SentSeconds
 	choices director.Choices
 	offAir  offair.Stretches
+	// silence is how long the source on air has given no sign of life. A slow camera gives one each second.
+	silence time.Duration
 	// readAt is when the log last had all that the other origin had given to keepers.
 	readAt time.Time
 	// These say how the archive is.
@@ -223,7 +228,7 @@ func (j judge) needAt(at unit.Instant) need {
 	switch had, known := j.archive.HadPicture(at); {
 	case had || j.offAir.Touch(at, cutByEnd):
 		return needless
-	case known || endedSince || now.Sub(at) > media.MaxSpan.Duration(): // no exposure lasts longer
+	case known || endedSince || min(j.silence, now.Sub(at)) > shownWithin || now.Sub(at) > media.MaxSpan.Duration(): // no exposure lasts longer
 		return needed
 	}
 	return tooSoon

@@ -66,6 +66,24 @@ type picturesUntil struct {
 
 func (p picturesUntil) HadPicture(at unit.Instant) (had, known bool) { return at < p.end, at < p.end }
 
+// A sender that was told to stop waits 15 s for an answer.
+func TestAReserveLearnsSoonThatItIsNeededOnceAllSourcesHaveStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		at      unit.Instant
+		silence time.Duration
+		want    need
+	}{
+		"the source has gone":                {15e9, 10 * time.Second, needed},
+		"a long exposure is under way":       {15e9, time.Second, tooSoon},
+		"a sender may yet bring that second": {20e9, 10 * time.Second, tooSoon},
+	} {
+		j := judge{node: new(failover.Broadcaster), local: 24e9, archive: picturesUntil{end: 14e9}, silence: c.silence}
+		if got := j.needAt(c.at); got != c.want {
+			t.Errorf("%s: the need is %d, not %d", name, got, c.want)
+		}
+	}
+}
+
 func TestAReserveLearnsSoonAfterAnEndWhetherItIsNeeded(t *testing.T) {
 	const ended = 20e9
 	for name, c := range map[string]struct {

@@ -22,6 +22,11 @@ func (b *Broadcaster) Date(local unit.Instant) unit.Instant { return local.Add(b
 // ClockRun returns the chunk.Header.Run of the clock that Date reads.
 func (b *Broadcaster) ClockRun() uint64 { return b.clock.run }
 
+// SourceSilence returns how long ago the source last wrote, up to a minute.
+func (b *Broadcaster) SourceSilence(local unit.Instant) time.Duration {
+	return b.Feed.silence(b.Date(local))
+}
+
 // TimesOffAir returns the stretches of the node's decisions and some older ones, in the broadcast's time.
 func (b *Broadcaster) TimesOffAir(older offair.Stretches) offair.Stretches {
 	all := b.offAir()
