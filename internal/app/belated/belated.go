@@ -149,17 +149,16 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	if fate := j.archive.FateOf(s); fate != sent.Wanted {
 		return fate
 	}
-	first, last := readings(s, j.start(s))
-	_, knowsFirst := j.node.WasOnAir(first.Start, first.span)
-	_, knowsLast := j.node.WasOnAir(last.Start, last.span)
-	if !knowsFirst || !knowsLast {
+	timing := timingOf(s, j.start(s))
+	if !j.node.KnowsAirtime(timing) {
 		return sent.Unknown
 	}
+	first, last := timingOf(s, slicer.Start{Made: j.start(s).Made}).Bounds() // of the pictures alone
 	need := max(j.needFor(s, first.Made), j.needFor(s, last.Made))
-	switch fate := fateOnAir(j.offAir, s, first, last); {
+	switch fate := fateOf(j.offAir.Judge(timing)); {
 	case fate == sent.Unwanted || need == needless:
 		if !j.isChosenInFuture(s.Telescope) {
-			return j.refusal(last.Made.Add(last.span))
+			return j.refusal(last.Made.Add(last.Span))
 		}
 	case need == tooSoon:
 	case j.closed:
@@ -170,35 +169,21 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	return sent.Unknown
 }
 
-// A reading is one account of when a second was made.
-type reading struct {
-	slicer.Start
-	span time.Duration
+func timingOf(s sent.Second, start slicer.Start) offair.Timing {
+	timing := start.Timing(s.Span, start.Made.Add(s.Late), s.Took)
+	timing.Delay, timing.Guessed = s.Delay, s.Undated
+	return timing
 }
 
-// readings returns the earliest and the latest. They differ while nobody knows whether the second's date or its arrival is true.
-func readings(s sent.Second, start slicer.Start) (first, last reading) {
-	dated, came := reading{start, s.Span}, reading{start, max(s.Span, s.Took)}
-	came.Made = came.Made.Add(s.Late)
-	switch s.Delay {
-	case sent.InTransit:
-		return dated, dated
-	case sent.AtSource:
-		return came, came
-	}
-	return dated, came
-}
-
-// fateOnAir returns a second's fate as far as the times off air decide it. It is wanted only if it was on air by every reading.
-func fateOnAir(off offair.Stretches, s sent.Second, first, last reading) sent.Fate {
-	onAir := func(r reading) bool { return slicer.OnAir(off, r.Start, r.span) && !off.Touch(r.Made, r.span) }
-	switch {
-	case !onAir(first) && !onAir(last):
+// fateOf returns a second's fate as far as the times off air decide it.
+func fateOf(verdict offair.Verdict) sent.Fate {
+	switch verdict {
+	case offair.OnAir:
+		return sent.Wanted
+	case offair.OffAir:
 		return sent.Unwanted
-	case onAir(first) != onAir(last) || s.Undated && len(off) > 0:
-		return sent.Doubtful
 	}
-	return sent.Wanted
+	return sent.Doubtful
 }
 
 // A need says whether the show wanted a second's telescope.

@@ -48,11 +48,11 @@ func TestALateSecondIsWantedOnlyIfItWasSurelyOnAir(t *testing.T) {
 		"dated by an unchecked clock":     {10e9, sent.Second{Undated: true}, sent.Doubtful},
 	} {
 		c.second.Span = 900 * time.Millisecond
-		first, last := readings(c.second, slicer.Start{Made: c.made})
-		if got := fateOnAir(off, c.second, first, last); got != c.want {
+		timing := timingOf(c.second, slicer.Start{Made: c.made})
+		if got := fateOf(off.Judge(timing)); got != c.want {
 			t.Errorf("%s: its fate is %d, not %d", name, got, c.want)
 		}
-		if got := fateOnAir(nil, c.second, first, last); got != sent.Wanted {
+		if got := fateOf(offair.Stretches{}.Judge(timing)); got != sent.Wanted {
 			t.Errorf("%s: in a show that was never ended, its fate is %d", name, got)
 		}
 	}

@@ -114,7 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	err = s.run(ctx)
 	held := s.spool.Close()
 	if held.LeftOut > 0 {
-		cfg.Log.Info("some video was not wanted, and stays until you delete it or a recording needs its room", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
+		cfg.Log.Info("some video was not wanted, and stays until you delete it or the disk is nearly full", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
 	}
 	s.warnOfCrowding(held)
 	return errors.Join(err, s.verdict(held))

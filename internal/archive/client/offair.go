@@ -29,16 +29,14 @@ func withoutOffAir(items []catalogue.Item, decided offair.Stretches, reports []o
 		at := it.Place()
 		length := lengthAfter(before, at)
 		before = at
-		if ends.surelyTouch(at, length) {
-			return true
-		}
-		inDoubt, seemsOff := ends.mayTouch(at, length)
-		if seemsOff {
-			doubts.LeftOut = append(doubts.LeftOut, it)
-		} else if inDoubt {
+		verdict := ends.judge(at, length)
+		switch verdict {
+		case offair.SeemsOnAir:
 			doubts.Kept = append(doubts.Kept, it)
+		case offair.SeemsOffAir:
+			doubts.LeftOut = append(doubts.LeftOut, it)
 		}
-		return seemsOff
+		return verdict >= offair.SeemsOffAir
 	})
 	return items, doubts
 }
@@ -52,56 +50,60 @@ type knownEnds struct {
 	clocks  chain.Clocks
 }
 
-// surelyTouch reports whether a chunk is known to be from off air.
-func (e *knownEnds) surelyTouch(at chain.Place, length time.Duration) bool {
-	reported := slices.ContainsFunc(e.reports, func(r offair.Report) bool {
-		if r.IsUntold() || r.Assumed { // an origin that is told of the end drops the chunk in which it falls
-			return chunk.SameOrigin(at.Seq, r.Last) && madeUnaware(at, length, r.End, e.clocks)
-		}
-		if r.End.LengthUnknown() {
-			return r.End.Heard && namesSinceEnd(r, at)
-		}
-		return r.Has(at.Clock(), at.Moment)
-	})
-	unaware := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool { return madeUnaware(at, 0, off, e.clocks) })
-	unseen := at.Unseen && slices.ContainsFunc(e.byClock[at.Run], func(off offair.Stretch) bool {
-		return off.Touches(at.Time, spanOf(at, length)) && !wasJudged(at, off) && !e.hangsOnLength(at, length, off)
-	})
-	sent := slices.ContainsFunc(e.decided, func(off offair.Stretch) bool {
-		within, sure := e.sentFromWithin(at, off)
-		return within && sure
-	})
-	return reported || unaware || unseen || sent
-}
-
-// sentFromWithin reports whether a sender's late second began during a stretch that is over, and whether the clocks make that sure.
-// Its origin may have missed that end, though its record names a later one.
-func (e *knownEnds) sentFromWithin(at chain.Place, off offair.Stretch) (within, sure bool) {
-	if !at.Unseen || off.To == unit.Never || !at.SentLate() {
-		return false, false
-	}
-	ahead, compared := e.clocks.Ahead(at, off.Clock)
-	if !compared {
-		ahead = 0
-	}
-	return off.Touches(at.Time.Add(-ahead), time.Nanosecond), compared && !off.LengthUnknown()
-}
-
-// mayTouch is looseEnd.judge for all of them, and for the stretches whose length is unknown.
-func (e *knownEnds) mayTouch(at chain.Place, length time.Duration) (inDoubt, seemsOff bool) {
-	for i := range e.loose {
-		doubted, off := e.loose[i].judge(at, length, e.clocks)
-		inDoubt, seemsOff = inDoubt || doubted, seemsOff || off
+// judge puts a chunk on the clock of each stretch that its origin may not have judged it by, and returns the highest verdict.
+func (e *knownEnds) judge(at chain.Place, length time.Duration) (verdict offair.Verdict) {
+	for _, r := range e.reports {
+		verdict = max(verdict, e.judgeByReport(at, length, r))
 	}
 	for _, off := range e.decided {
-		if within, _ := e.sentFromWithin(at, off); within {
-			return true, true
-		}
-		if e.hangsOnLength(at, length, off) {
-			inDoubt, seemsOff = true, seemsOff || e.datedOffAir(at, length, off)
+		verdict = max(verdict, judgeUnaware(at, 0, off, e.clocks), e.judgeSent(at, off), e.judgeByGuessedLength(at, length, off))
+	}
+	for _, off := range e.byClock[at.Run] {
+		if at.Unseen && !wasJudged(at, off) && !e.hangsOnLength(at, length, off) {
+			verdict = max(verdict, off.Judge(offair.At(at.Time, spanOf(at, length))))
 		}
 	}
-	return inDoubt, seemsOff
+	for i := range e.loose {
+		verdict = max(verdict, e.loose[i].judge(at, length, e.clocks))
+	}
+	return verdict
+}
+
+// judgeByReport goes by the chunks that an origin has named.
+func (e *knownEnds) judgeByReport(at chain.Place, length time.Duration, r offair.Report) offair.Verdict {
+	named := r.Has(at.Clock(), at.Moment)
+	if r.End.LengthUnknown() {
+		named = r.End.Heard && namesSinceEnd(r, at)
+	}
+	switch loose := r.IsUntold() || r.Assumed; {
+	case loose && chunk.SameOrigin(at.Seq, r.Last): // an origin that is told of the end drops the chunk in which it falls
+		return judgeUnaware(at, length, r.End, e.clocks)
+	case !loose && named:
+		return offair.OffAir
+	}
+	return offair.OnAir
+}
+
+// judgeSent finds a sender's late second that began during a stretch which is over. Its origin may have missed that end, though its record names a later one.
+func (e *knownEnds) judgeSent(at chain.Place, off offair.Stretch) offair.Verdict {
+	if !at.Unseen || off.To == unit.Never || !at.SentLate() {
+		return offair.OnAir
+	}
+	made, compared := dateOn(off.Clock, at, e.clocks)
+	timing := offair.At(made, time.Nanosecond)
+	timing.Guessed = !compared || off.LengthUnknown()
+	if verdict := off.Judge(timing); verdict != offair.SeemsOnAir {
+		return verdict
+	}
+	return offair.OnAir // as its origin has found, and nothing speaks against that
+}
+
+// dateOn returns a chunk's date on another clock, or its own if the two were never compared.
+func dateOn(clock uint64, at chain.Place, clocks chain.Clocks) (_ unit.Instant, compared bool) {
+	if ahead, compared := clocks.Ahead(at, clock); compared {
+		return at.Time.Add(-ahead), true
+	}
+	return at.Time, false
 }
 
 // wasJudged reports whether a chunk's record shows that it is not from a stretch. Either it follows a reopening, which the log
@@ -125,10 +127,18 @@ func spanOf(at chain.Place, length time.Duration) time.Duration {
 	return max(length-length/time.Duration(at.Count)-time.Millisecond, time.Nanosecond)
 }
 
-// madeUnaware reports whether a chunk, or the given span after its start, was surely made during a stretch that its origin had not heard of.
-func madeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) bool {
-	ahead, compared := clocks.Ahead(at, off.Clock)
-	return compared && !off.LengthUnknown() && at.Link != "" && off.Touches(at.Time.Add(-ahead), span+time.Nanosecond) && chain.RecordOf(at.Link).KnownEnd < off.Version()
+// judgeUnaware judges a chunk's start, and the given span after it, by a stretch that its origin had not heard of. It does so only if both have sure dates.
+func judgeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) offair.Verdict {
+	made, compared := dateOn(off.Clock, at, clocks)
+	if !compared || off.LengthUnknown() || !unknownTo(at, off) {
+		return offair.OnAir
+	}
+	return off.Judge(offair.At(made, span+time.Nanosecond))
+}
+
+// unknownTo reports whether a chunk's record shows that its origin had not heard of a stretch.
+func unknownTo(at chain.Place, off offair.Stretch) bool {
+	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < off.Version()
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

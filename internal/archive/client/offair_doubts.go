@@ -44,7 +44,7 @@ func looseEnds(chunks []catalogue.Item, reports []offair.Report) (ends []looseEn
 		}
 		e.lastOnAir = map[string]chain.Place{}
 		for _, it := range chunks {
-			if at := it.Place(); !chunk.SameOrigin(at.Seq, e.origin) && e.unknownTo(at) {
+			if at := it.Place(); !chunk.SameOrigin(at.Seq, e.origin) && unknownTo(at, e.Stretch) {
 				e.lastOnAir[at.Run] = at
 			}
 		}
@@ -57,15 +57,11 @@ func (e *looseEnd) concerns(r offair.Report) bool {
 	return r.End == e.Stretch && chunk.SameOrigin(r.Last, e.origin)
 }
 
-func (e *looseEnd) unknownTo(at chain.Place) bool {
-	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < e.Version()
-}
-
-// judge reports whether it is unknown if a chunk is from the stretch, and if so, whether it seems to be.
-func (e *looseEnd) judge(at chain.Place, length time.Duration, clocks chain.Clocks) (inDoubt, seemsOff bool) {
+// judge goes by a chunk's date, unless something surer is known of it.
+func (e *looseEnd) judge(at chain.Place, length time.Duration, clocks chain.Clocks) offair.Verdict {
 	_, compared := clocks.Ahead(at, e.Clock)
-	if compared || !chunk.SameOrigin(at.Seq, e.origin) || !e.unknownTo(at) || e.comesAfter(at, clocks) {
-		return false, false
+	if compared || !chunk.SameOrigin(at.Seq, e.origin) || !unknownTo(at, e.Stretch) || e.comesAfter(at, clocks) {
+		return offair.OnAir
 	}
 	dated := e.Stretch
 	for _, r := range e.reports {
@@ -74,10 +70,10 @@ func (e *looseEnd) judge(at chain.Place, length time.Duration, clocks chain.Cloc
 		case r.Assumed:
 			dated = r.Stretch
 		default:
-			return false, false
+			return offair.OnAir
 		}
 	}
-	return true, dated.Touches(at.Time, length+time.Nanosecond)
+	return dated.Judge(offair.GuessedAt(at.Time, length+time.Nanosecond))
 }
 
 // comesAfter reports whether the end is known to have been made after a chunk.

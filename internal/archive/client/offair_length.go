@@ -21,8 +21,9 @@ func (e *knownEnds) hangsOnLength(at chain.Place, length time.Duration, off offa
 		return at.SentLate() && at.Time < max(off.From, off.To) || at.Unseen && off.Touches(at.Time, time.Second) && !wasJudged(at, off)
 	}
 	since := offair.Stretch{From: off.From, To: unit.Never, Clock: off.EndClock}.WithVersion(off.Version())
-	return madeUnaware(at, 0, since, e.clocks) || slices.ContainsFunc(e.reports, func(r offair.Report) bool {
-		return r.End == off && (namesSinceEnd(r, at) || chunk.SameOrigin(at.Seq, r.Last) && madeUnaware(at, length, since, e.clocks))
+	madeSince := func(span time.Duration) bool { return judgeUnaware(at, span, since, e.clocks) == offair.OffAir }
+	return madeSince(0) || slices.ContainsFunc(e.reports, func(r offair.Report) bool {
+		return r.End == off && (namesSinceEnd(r, at) || chunk.SameOrigin(at.Seq, r.Last) && madeSince(length))
 	})
 }
 
@@ -32,19 +33,18 @@ func namesSinceEnd(r offair.Report, at chain.Place) bool {
 	return r.Has(at.Clock(), at.Moment)
 }
 
-// datedOffAir reports whether a chunk is from such a stretch if its two clocks were right.
-func (e *knownEnds) datedOffAir(at chain.Place, length time.Duration, off offair.Stretch) bool {
-	if wasJudged(at, off) {
-		return false
+// judgeByGuessedLength judges a chunk by such a stretch as if its two clocks were right.
+func (e *knownEnds) judgeByGuessedLength(at chain.Place, length time.Duration, off offair.Stretch) offair.Verdict {
+	if !e.hangsOnLength(at, length, off) {
+		return offair.OnAir
+	} else if wasJudged(at, off) {
+		return offair.SeemsOnAir
 	}
 	for _, r := range e.reports {
 		if r.End == off && namesSinceEnd(r, at) {
-			return r.Has(at.Clock(), at.Moment)
+			return r.Judge(offair.GuessedAt(at.Time, time.Second))
 		}
 	}
-	ahead, compared := e.clocks.Ahead(at, off.EndClock)
-	if compared {
-		at.Time = at.Time.Add(-ahead)
-	}
-	return off.Touches(at.Time, length+time.Nanosecond)
+	made, _ := dateOn(off.EndClock, at, e.clocks)
+	return off.Judge(offair.GuessedAt(made, length+time.Nanosecond))
 }

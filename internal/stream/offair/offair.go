@@ -1,9 +1,8 @@
-// Package offair has the rule that says whether a second of video belongs to the broadcast. The slicer asks
-// before it signs a second, and the archive asks again for one that was signed before word of an end came.
+// Package offair says whether a second of video belongs to the broadcast. Stretches.Judge decides that for all who ask:
+// the origin before it signs or archives a second, a viewer before it plays one, and the archive's readers.
 package offair
 
 import (
-	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -43,11 +42,6 @@ func (s Stretch) On(clock uint64, ahead time.Duration) Stretch {
 	return Stretch{From: s.From.Add(ahead), To: s.To, Clock: clock}
 }
 
-// Touches reports whether any part of a chunk was made during the stretch. Its last picture was made span after its first.
-func (s Stretch) Touches(made unit.Instant, span time.Duration) bool {
-	return s.From < s.To && made.Add(span) > s.From && made < s.To
-}
-
 // InSmallPicture returns the stretch in which small chunks may have sound of it.
 func (s Stretch) InSmallPicture() Stretch {
 	if s.From < s.To && s.To != unit.Never {
@@ -58,11 +52,6 @@ func (s Stretch) InSmallPicture() Stretch {
 
 // Stretches are in any order, and may overlap.
 type Stretches []Stretch
-
-// Touch reports whether any of them touches a chunk.
-func (all Stretches) Touch(made unit.Instant, span time.Duration) bool {
-	return slices.ContainsFunc(all, func(s Stretch) bool { return s.Touches(made, span) })
-}
 
 // DateOnAir returns the date for a second that came on air, from a source whose clock may have lost time. If its own date is off air,
 // readers would leave it out. It then gets that of the reopening, which is nearer the truth and keeps the dates in their order.

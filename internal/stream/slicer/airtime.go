@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
 )
@@ -46,7 +45,6 @@ func FellBehind(took, span time.Duration) bool { return took-span > UsualDelay }
 type airtime struct {
 	off         offair.Stretches // as this run has carried them out, oldest first; the last is open while the broadcast is ended
 	decided     offair.Stretches // as the operator has dated them, perhaps at the other origin
-	cameOnAir   bool             // all that has come of the newest chunk did
 	waiting     []*openChunk
 	unexplained unit.Instant // since when chunks have been waiting, or zero
 	lost        int
@@ -61,23 +59,23 @@ func (a *airtime) end(now unit.Instant) {
 
 func (a *airtime) reopen(now unit.Instant) { a.off[len(a.off)-1].To = now }
 
-// covers reports whether a chunk with that date was on air up to its last picture, which was made span later.
-func (a *airtime) covers(made unit.Instant, span time.Duration) bool {
-	return !a.off.Touch(made, span) && !a.decided.Touch(made, span)
+// all returns the stretches of both kinds.
+func (a *airtime) all() offair.Stretches { return slices.Concat(a.off, a.decided) }
+
+// Timing returns that of a chunk whose pictures span some time. It began to arrive at came, and took so long.
+// Its sound counts too, if that reaches back further than an ordinary camera's does.
+func (st Start) Timing(span time.Duration, came unit.Instant, took time.Duration) offair.Timing {
+	return offair.Timing{Dated: st.reading(st.Made, span), Came: st.reading(came, took), Delay: st.Delay}
 }
 
-// coversAll is covers for the chunk's sound too, if that reaches back further than an ordinary camera's does.
-func (a *airtime) coversAll(st Start, made unit.Instant, span time.Duration) bool {
+// ByDate is Timing for a chunk whose date is true.
+func (st Start) ByDate(span time.Duration) offair.Timing { return st.Timing(span, st.Made, span) }
+
+func (st Start) reading(made unit.Instant, span time.Duration) offair.Reading {
 	if st.Lead < chunkTime {
-		return a.covers(made, span)
+		return offair.Reading{Made: made, Span: span}
 	}
-	return a.covers(made.Add(-st.Lead), st.Lead+span)
-}
-
-// OnAir is coversAll for a second that a sender has kept, if it was made when its date says.
-func OnAir(decided offair.Stretches, st Start, span time.Duration) bool {
-	a := airtime{decided: decided}
-	return a.coversAll(st, st.Made, min(span, longestChunk))
+	return offair.Reading{Made: made.Add(-st.Lead), Span: st.Lead + span}
 }
 
 // span returns how long a whole chunk took to make.
@@ -90,58 +88,52 @@ func (s *Slicer) span(whole []byte) time.Duration {
 	return chunkTime
 }
 
-// wasOnAir is covers for a chunk that is whole.
-func (s *Slicer) wasOnAir(h chunk.Header, parts ...[]byte) bool {
-	return s.airtime.covers(h.Time, longestChunk) || s.airtime.covers(h.Time, s.span(slices.Concat(parts...)))
+// wasOffAir judges a whole chunk by its date.
+func (s *Slicer) wasOffAir(c *openChunk) bool {
+	return s.airtime.all().Touch(c.header.Time, s.span(slices.Concat(append(slices.Clip(c.parts), c.pending)...)))
 }
 
-// A standing says whether a chunk belongs to the broadcast, by its date and by its arrival.
-type standing struct{ dated, came bool }
-
-func (s standing) inDoubt(why Delay) bool { return why == Unexplained && s.dated != s.came }
-
-func (s standing) onAir(why Delay) bool {
-	return why == InTransit && s.dated || why != InTransit && s.came
-}
-
-// standing returns that of the source's newest chunk, if it has the given span.
-func (s *Slicer) standing(span time.Duration) standing {
-	a, st := &s.airtime, s.start
-	stands := standing{dated: a.coversAll(st, st.Made, span), came: a.cameOnAir && (st.Lead < chunkTime || a.coversAll(st, s.beganAt, 0))}
-	if st.Later > 0 { // it would have come then, but for this origin's later feed
-		stands.came = a.coversAll(st, s.beganAt.Add(-st.Later), span)
+// timing returns that of the source's newest chunk, if it has the given span and takes so long to come.
+func (s *Slicer) timing(span, takes time.Duration) offair.Timing {
+	st := s.start
+	if waited := st.Held + st.Unread; waited >= chunkTime { // holding back what came off air does not put it on air
+		delivered := Start{Made: st.Made.Add(-waited), Lead: st.Lead}.ByDate(st.Unread + span)
+		if s.airtime.all().Judge(delivered) == offair.OffAir {
+			return delivered
+		}
 	}
-	if waited := st.Held + st.Unread; waited >= chunkTime && !a.coversAll(st, st.Made.Add(-waited), st.Unread+span) {
-		return standing{}
-	}
-	return stands
+	return st.Timing(span, s.beganAt.Add(-max(0, st.Later)), takes) // it would have come then, but for this origin's later feed
 }
+
+// took returns for how long the source's newest chunk has been coming, with both ends included.
+func (s *Slicer) took() time.Duration { return s.wroteAt.Sub(s.beganAt) + time.Nanosecond }
 
 // judge reports whether the source's newest chunk may be kept, before it is whole. It waits if that depends on its span, or on an explanation.
-func (s *Slicer) judge() (keep bool, waits *standing) {
-	short, long, why := s.standing(0), s.standing(longestChunk), s.start.Delay
-	if short.inDoubt(why) || long.inDoubt(why) || short.onAir(why) != long.onAir(why) {
-		return true, &long
+func (s *Slicer) judge() (keep bool, waits *offair.Timing) {
+	all, longest := s.airtime.all(), s.timing(longestChunk, s.took()+longestChunk)
+	verdict := all.Judge(longest)
+	if verdict.Unsure() || verdict != all.Judge(s.timing(0, s.took())) {
+		return true, &longest
 	}
-	if !long.onAir(why) {
+	if verdict == offair.OffAir {
 		s.discard(chunkTime)
 	}
-	return long.onAir(why), nil
+	return verdict == offair.OnAir, nil
 }
 
 // judgeWhole takes the source's newest chunk, which has waited to be whole.
 func (s *Slicer) judgeWhole(c *openChunk) {
 	whole := c.sign(s.cfg.Signer)
-	span, why := s.span(whole.Bytes()), s.start.Delay
-	if why == InTransit && s.fellBehind(whole.Bytes()) {
-		why = Unexplained
+	span := s.span(whole.Bytes())
+	if *c.waits = s.timing(span, s.took()); s.start.Delay == InTransit && s.fellBehind(whole.Bytes()) {
+		c.waits.Delay = Unexplained
 	}
-	switch *c.waits = s.standing(span); {
-	case c.waits.inDoubt(why) && why != s.start.Delay && !s.start.Sent.IsZero():
+	switch verdict := s.airtime.all().Judge(*c.waits); {
+	case verdict.Unsure() && c.waits.Delay != s.start.Delay && !s.start.Sent.IsZero():
 		// The sender knows whether its camera or its line was slow, and offers the second again.
-	case c.waits.inDoubt(why):
+	case verdict.Unsure():
 		s.airtime.waiting = append(s.airtime.waiting, c)
-	case c.waits.onAir(why):
+	case verdict == offair.OnAir:
 		s.cfg.OnUnshown(whole)
 	default:
 		s.discard(span)
@@ -163,22 +155,23 @@ func (s *Slicer) fellBehind(whole []byte) bool {
 // It also counts the seconds of sound from before its picture that were on air.
 func (s *Slicer) discard(span time.Duration) {
 	a, st := &s.airtime, s.start
-	heldFromAir := func(wait time.Duration) bool { return wait >= chunkTime && a.covers(st.Made.Add(-wait), span) }
-	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) || heldFromAir(st.Held) || heldFromAir(st.Held+st.Unread) {
+	off := a.all()
+	heldFromAir := func(wait time.Duration) bool { return wait >= chunkTime && !off.Touch(st.Made.Add(-wait), span) }
+	if st.MaybeLater > 0 && !off.Touch(st.Made.Add(-st.MaybeLater), span) || heldFromAir(st.Held) || heldFromAir(st.Held+st.Unread) {
 		a.lost++
 	}
 	if st.Delay == AtSource {
 		st.Made = s.beganAt.Add(-st.Later)
 	}
 	for back := chunkTime; back <= st.Lead; back += chunkTime {
-		if a.covers(st.Made.Add(-back), chunkTime) {
+		if !off.Touch(st.Made.Add(-back), chunkTime) {
 			a.lost++
 		}
 	}
 }
 
 // admit takes the start of each chunk. It reports whether the chunk is kept, and whether it must wait first.
-func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) {
+func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *offair.Timing) {
 	a := &s.airtime
 	if why, final := Explains(st.Delay, st.Break); final {
 		s.settle(why)
@@ -186,7 +179,6 @@ func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) 
 	if st.Delay != Unexplained {
 		a.unexplained = 0
 	}
-	a.cameOnAir = !s.cfg.Ended
 	if keep, waits = s.judge(); waits != nil && st.Delay == Unexplained && a.unexplained == 0 {
 		a.unexplained = now
 	}
@@ -201,9 +193,10 @@ func (a *airtime) overdue(now unit.Instant) bool {
 // settle archives, counts or discards the chunks that have waited.
 func (s *Slicer) settle(why Delay) {
 	for _, c := range s.airtime.waiting {
-		if c.waits.onAir(why) {
+		switch s.airtime.all().Judge(c.waits.Explained(why)) {
+		case offair.OnAir, offair.SeemsOnAir:
 			s.cfg.OnUnshown(c.sign(s.cfg.Signer))
-		} else if why == Unexplained {
+		case offair.SeemsOffAir:
 			s.airtime.lost++
 			s.setAside(c)
 		}
@@ -225,7 +218,6 @@ func (s *Slicer) End(now unit.Instant) {
 	}
 	s.cfg.Ended = true
 	s.airtime.end(now)
-	s.airtime.cameOnAir = false
 	s.judgeOpen()
 }
 
@@ -239,11 +231,7 @@ func (s *Slicer) SetOffAir(now unit.Instant, decided offair.Stretches) {
 		return
 	}
 	a.decided = decided
-	wasOffAir := func(c *openChunk) bool { return !s.wasOnAir(c.header, append(slices.Clip(c.parts), c.pending)...) }
-	s.unnumbered = slices.DeleteFunc(s.unnumbered, wasOffAir)
-	for _, c := range a.waiting {
-		c.waits.dated = c.waits.dated && !wasOffAir(c)
-	}
+	s.unnumbered = slices.DeleteFunc(s.unnumbered, s.wasOffAir)
 	if c := s.open; c != nil && c.waits == nil && decided.Touch(c.header.Time, longestChunk) {
 		s.judgeOpen()
 	}
@@ -254,7 +242,7 @@ func (s *Slicer) judgeOpen() {
 	keep, c := false, s.open
 	if c != nil && c.header.Seq != 0 {
 		keep, _ = s.judge()
-		c.waits = new(standing) // its rest may yet fall behind
+		c.waits = new(offair.Timing) // its rest may yet fall behind
 	}
 	s.hide()
 	if !keep && c != nil {

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
 )
 
@@ -89,8 +90,8 @@ type Slicer struct {
 type openChunk struct {
 	header       chunk.Header // Seq is zero until the run has started
 	hidden       bool
-	overBudget   bool      // and kept for the archive all the same
-	waits        *standing // set while it is not known whether the chunk was on air
+	overBudget   bool           // and kept for the archive all the same
+	waits        *offair.Timing // set while it is not known whether the chunk was on air
 	slices       int
 	parts        [][]byte
 	pending      []byte
@@ -179,7 +180,7 @@ func (s *Slicer) noteStart(now unit.Instant, st Start) {
 func (s *Slicer) header(st Start) chunk.Header {
 	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made, Link: s.link(st.Sent, chain.TelescopeSum(st.Telescope))}
 	if st.Delay != InTransit {
-		h.Time = slices.Concat(s.airtime.off, s.airtime.decided).DateOnAir(st.Made, s.beganAt)
+		h.Time = s.airtime.all().DateOnAir(st.Made, s.beganAt)
 	}
 	if st.Keyframe {
 		h.Flags |= chunk.Keyframe

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 const (
@@ -176,7 +177,8 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 
 // datedOnAir reports whether a take was on air, if its date is true.
 func (s *Slicer) datedOnAir(t *Take) bool {
-	return s.airtime.coversAll(t.Start, t.Made, longestChunk) || t.Whole && s.airtime.coversAll(t.Start, t.Made, s.span(t.Bytes))
+	onAir := func(span time.Duration) bool { return s.airtime.all().Judge(t.ByDate(span)) == offair.OnAir }
+	return onAir(longestChunk) || t.Whole && onAir(s.span(t.Bytes))
 }
 
 // Took notes that a take is the chunk which has just begun. A nil one is ignored.

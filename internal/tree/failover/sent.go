@@ -36,16 +36,16 @@ func (b *Broadcaster) TimesOffAir(older offair.Stretches) offair.Stretches {
 	return all
 }
 
-// WasOnAir judges a second that is dated in the broadcast's time. Only the origin that acts can tell,
-// and not for a time in which it knows from peers alone that the broadcast was ended or reopened.
-func (b *Broadcaster) WasOnAir(st slicer.Start, span time.Duration) (onAir, known bool) {
-	known = b.duty() == wire.Acting && slicer.OnAir(b.cfg.Decisions.Undated(), st, span)
-	return known && slicer.OnAir(b.offAir(), st, span), known
+// KnowsAirtime reports whether TimesOffAir is sure for a second that is dated in the broadcast's time. Only the origin
+// that acts can tell, and not for a time in which it knows from peers alone that the broadcast was ended or reopened.
+func (b *Broadcaster) KnowsAirtime(t offair.Timing) bool {
+	t.Guessed = false // the verdict tells the sender of that
+	return b.duty() == wire.Acting && b.cfg.Decisions.Undated().Judge(t) == offair.OnAir
 }
 
-// SignLate returns such a second as a chunk for the archive, or nil unless it WasOnAir.
+// SignLate returns such a second as a chunk for the archive, or nil unless its date is known to be on air.
 func (b *Broadcaster) SignLate(local unit.Instant, st slicer.Start, span time.Duration, whole []byte) *chunk.Chunk {
-	if onAir, _ := b.WasOnAir(st, span); !onAir {
+	if t := st.ByDate(span); !b.KnowsAirtime(t) || b.offAir().Judge(t) != offair.OnAir {
 		return nil
 	}
 	if b.lateRuns == nil || len(b.lateRuns) > maxLateRuns {
