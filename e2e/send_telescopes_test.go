@@ -19,8 +19,9 @@ import (
 
 // droppingLine passes datagrams between a sender and the origins, unless it is down.
 type droppingLine struct {
-	link string
-	down atomic.Bool
+	link  string
+	down  atomic.Bool
+	ports []string // from which it reaches the origins
 }
 
 func newDroppingLine(t *testing.T, origin *node) *droppingLine {
@@ -37,6 +38,7 @@ func (l *droppingLine) leadTo(t *testing.T, far netip.AddrPort) {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
+	l.ports = append(l.ports, fmt.Sprint(conn.LocalAddr().(*net.UDPAddr).Port))
 	l.link = strings.Replace(l.link, far.String(), conn.LocalAddr().String(), 1)
 	go func() {
 		var near netip.AddrPort

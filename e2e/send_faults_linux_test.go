@@ -1,12 +1,13 @@
 package e2e
 
-// Numbered frames from two senders, followed through two origins under a seeded schedule of faults and decisions.
+// Numbered frames from two senders, followed through two origins to a viewer and the archive, under a seeded schedule of faults and decisions.
 
 import (
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,9 @@ import (
 	"umbra/internal/app/sender"
 	"umbra/internal/stream/media"
 )
+
+// framesPerSite is how far apart two cameras' first numbers are.
+const framesPerSite = 30000
 
 // fieldSite is a numberedCamera and its sender.
 type fieldSite struct {
@@ -73,8 +77,9 @@ func TestEachFrameOfTwoSendersIsArchivedOrKeptThroughFaults(t *testing.T) {
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			sendThroughFaults(t, rand.New(rand.NewPCG(seed, 0)))
+			if inOwnNetworkWithNAT(t) {
+				sendThroughFaults(t, rand.New(rand.NewPCG(seed, 0)))
+			}
 		})
 	}
 }
@@ -94,7 +99,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 	acting()
 	var sites []*fieldSite
 	for i, name := range []string{"east", "west"} {
-		s := &fieldSite{name: name, folder: t.TempDir(), firstFrame: i * 30000, line: newDroppingLine(t, first)}
+		s := &fieldSite{name: name, folder: t.TempDir(), firstFrame: i * framesPerSite, line: newDroppingLine(t, first)}
 		n := startNode(t, umbra(t, "send", s.line.link, "--key", first.Telescopes[i].RTMPURL, "--json", "--data", s.folder, "--rtmp", anyPort))
 		s.began = time.Now()
 		s.sender, s.encoder, sites = n.process, numberedCamera(t, s.firstFrame, n.RTMPURL), append(sites, s)
@@ -104,6 +109,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 		})
 	}
 	startKeepers(t, first, 3)
+	played := arrivals(t, startViewer(t, first.Link))
 	film := func(seconds int) {
 		until := sites[0].recorded() + seconds*clipFPS
 		eventually(t, "more video", func() bool { return sites[0].recorded() >= until })
@@ -145,6 +151,14 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 		film(1 + dice.IntN(3))
 		origins[i] = origins[i].startAgain()
 	}
+	// split leaves the acting origin alone with the chosen site.
+	split := func() {
+		port := netip.MustParseAddrPort([]string{one, two}[acting()]).Port()
+		shell(t, `nft "table ip split { chain arrive { type filter hook input priority 0
+			udp sport { %[2]s } accept; udp dport { %[2]s } accept; th sport %[1]d drop; th dport %[1]d drop; }; }"`, port, strings.Join(chosen.line.ports, ", "))
+		film(6 + dice.IntN(4))
+		shell(t, "nft delete table ip split")
+	}
 	duringDrop := func(step func()) func() {
 		return func() {
 			line := chosen.line
@@ -155,7 +169,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 			line.down.Store(false)
 		}
 	}
-	steps := []func(){restart, duringDrop(cut), duringDrop(pause), duringDrop(restart)}
+	steps := []func(){restart, split, duringDrop(cut), duringDrop(pause), duringDrop(restart)}
 	dice.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 	for _, step := range append([]func(){cut}, steps...) {
 		step()
@@ -167,10 +181,46 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 	for _, s := range sites {
 		s.encoder.stop()
 	}
-	for i, s := range sites {
+	for _, s := range sites {
 		awaitSender(s.sender, sender.NoEncoder)
 		eventually(t, "nothing to be owed", func() bool { return senderStatus(s.sender).Seconds == 0 })
+	}
+	seen := framesOf(t, played())
+	for i, s := range sites {
 		s.check(t, exportedNumbers(t, first.Link, "--telescope", s.name), last[i])
+	}
+	expectExported(t, seen, exportedNumbers(t, first.Link))
+}
+
+// framesOf decodes what a viewer got, but for the chunks that depend on one which it missed.
+func framesOf(t *testing.T, played []arrival) []int {
+	var decoded media.Lineage
+	return numbersPlayed(t, slices.DeleteFunc(played, func(c arrival) bool {
+		content, err := media.Parse(c.data)
+		if err != nil || content.Settings == nil && content.Follows != decoded {
+			return true
+		}
+		decoded = decoded.After(content.Video...)
+		return false
+	}))
+}
+
+// expectExported checks that the show has each played frame, and that each site's frames come once and in order.
+func expectExported(t *testing.T, played, show []int) {
+	t.Logf("the viewer played %v, and the export has %v", stretchesOf(played), stretchesOf(show))
+	if len(played) < len(show)/4 {
+		t.Error("the viewer has played too little to judge by")
+	}
+	if missing := slices.DeleteFunc(played, func(frame int) bool { return slices.Contains(show, frame) }); len(missing) > 0 {
+		t.Errorf("the export lacks %v, which were played", stretchesOf(missing))
+	}
+	next := map[int]int{}
+	for _, part := range stretchesOf(show) {
+		site := part.first / framesPerSite
+		if part.first < next[site] {
+			t.Errorf("the export has %v twice, or out of order", part)
+		}
+		next[site] = part.last + 1
 	}
 }
 
