@@ -138,6 +138,7 @@ describes the product as it is today.
 - [The operator's decisions are merged, never copied](merged-decisions.md)
 - [Decisions are one log, and a control has a version and a deadline](decision-log.md)
 - [A second is off air if any of its pictures was made between an end and a reopening](off-air.md)
+- [One function says whether a second was on air](one-verdict-on-air.md)
 - [The two origins read each other's archive](origins-keep-in-touch.md)
 - [Delays that umbra cannot take back from a player](players-that-keep-delay.md)
 - [The source says how old a chunk is](source-time.md)

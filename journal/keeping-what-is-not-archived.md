@@ -29,7 +29,7 @@ Both changes to the code lose the sound up to the second keyframe with no fault 
 Other encoders still have the bug. A log of the encoder's bytes would mend it, but needs a second stored format, and was not built.
 
 The trial also showed that sound which comes after a connection's last picture is lost, since sound waits for the next picture (TestTheSoundThatComesAfterTheLastPictureIsKept).
-The last chunk may be closed by then, and every reader requires a picture in each chunk. No fix was tried.
+That is [fixed](bugs/sound-after-last-picture.md).
 
 ### A power cut while the origin's disk is slow, with no keeper and no backup
 

@@ -40,7 +40,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender's word from before a reopening settled its debt](word-from-before-a-reopening.md)
 - [An origin that had lost its disk closed the archive under a sender](lost-disk-forgets-debts.md)
 - [A sender with nothing left exited before it had said so](rerun-settles-no-debt.md)
-- [A standby archives seconds of a telescope that was never on air](standby-archives-a-reserve.md)
+- [A standby archived seconds of a telescope that was never on air](standby-archives-a-reserve.md)
+- [The sound after an encoder's last picture was not archived](sound-after-last-picture.md)
+- [An export gave a short gap as millions of chunks](export-gap-of-millions.md)
+- [A sender in reserve exited with 1 when all sources stopped with no end](reserve-outlasts-all-sources.md)
+- [A sender's unwanted seconds filled a drive that others use](unwanted-seconds-fill-the-drive.md)
+- [The Archive card said "Nothing is at risk" while played seconds were on one disk](safe-while-seconds-are-set-aside.md)
 - [The origin that stood by brought a settled debt back](standby-revives-a-debt.md)
 - [A note to turn the picture squeezed the small one](small-picture-turned.md)
 - [A restored copy said that nothing was lost](copy-says-nothing-was-lost.md)
