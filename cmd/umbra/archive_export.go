@@ -50,7 +50,7 @@ func newArchiveExport() *cobra.Command {
 					p.keepSentBy(telescope)
 				}
 				p.reportUnsureDates(want.from, want.to)
-				whole := p.items
+				whole, want := p.items, want.fromChunkStart(p.items)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
 				part := chain.PartOf(p.items, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, EverySender: oneTelescope})

@@ -39,6 +39,22 @@ func timeOrNumber(text string, number *uint64) string {
 	return ""
 }
 
+// fromChunkStart moves the span's first time back to the start of the chunk that was on air then, if one was.
+// A chunk is on air until the next of its run begins, since an exposure can be long, and otherwise for a second.
+func (s chunkSpan) fromChunkStart(show []catalogue.Item) chunkSpan {
+	var onAir *catalogue.Item
+	for i, it := range show {
+		if it.Time <= s.from && (onAir == nil || it.Time > onAir.Time) {
+			onAir = &show[i]
+		}
+	}
+	continues := func(it catalogue.Item) bool { return it.Seq == onAir.Seq+1 && it.Facts.Start != catalogue.Break }
+	if onAir != nil && (s.from-onAir.Time < int64(time.Second) || slices.ContainsFunc(show, continues)) {
+		s.from = onAir.Time
+	}
+	return s
+}
+
 // cut returns those of the show's chunks that are in the span, and the span's first and last numbers. These reach
 // into a gap that an end of the span falls in, but not beyond the ends of the show.
 func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {

@@ -76,6 +76,15 @@ func TestASpanThatEndsAtALateChunkHasTheLiveOnesToo(t *testing.T) {
 	}
 }
 
+func TestASpanOfTimeBeginsWithTheChunkThatWasOnAir(t *testing.T) {
+	show := []catalogue.Item{sentSecond(1, 1, false), sentSecond(2, 2, false), sentSecond(3, 6, false), sentSecond(9, 9, false)}
+	for from, want := range map[int64]uint64{0: 1, 1e9: 1, 1.1e9: 1, 2e9: 2, 5e9: 2, 6.9e9: 3, 7.5e9: 9, 9.5e9: 9} {
+		if inside, _, _ := (chunkSpan{last: math.MaxUint64, from: from, to: math.MaxInt64}).fromChunkStart(show).cut(show); len(inside) == 0 || inside[0].Seq != want {
+			t.Errorf("from %d on, the span has %d chunks, and does not begin with chunk %d", from, len(inside), want)
+		}
+	}
+}
+
 // sentSecond is a chunk of one sender, which has a keyframe every fourth second.
 func sentSecond(seq uint64, second uint32, late bool) catalogue.Item {
 	file := &catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: int64(second) * int64(time.Second)}
