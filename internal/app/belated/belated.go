@@ -61,12 +61,13 @@ func (a Archive) AddLate(s sent.Second, data []byte) error {
 	data = slices.Clone(data)
 	a.judge(func(j judge) {
 		if j.fate(s) == sent.Wanted {
+			j = j.onClockOf(s)
 			start := j.start(s)
 			start.Keyframe = keyframe
 			if s.Delay == sent.AtSource {
 				start.Made, start.Lead = j.offAir.DateOnAir(start.Made, start.Made.Add(s.Late)), 0
 			}
-			start.Made = min(start.Made, j.node.Date(j.local)) // a clock may have been set back, and no chunk is from the future
+			start.Made = min(start.Made.Add(j.signedLater(s)), j.node.Date(j.local)) // a clock may have been set back, and no chunk is from the future
 			signed = j.node.SignLate(j.local, start, s.Span, data)
 		}
 	})
@@ -118,6 +119,7 @@ func (a Archive) judge(use func(judge)) {
 		if !lacksEnd {
 			j.node, j.local, j.choices = node, local, director.ChoicesAmong(append(logged, set.All()...))
 			j.offAir = node.TimesOffAir(set.ForgottenOffAir(logged))
+			j.endsHere = slices.DeleteFunc(set.OffAir(), func(off offair.Stretch) bool { return off.Clock != node.ClockRun() })
 			j.silence = node.SourceSilence(local)
 			use(j)
 		}
@@ -131,6 +133,9 @@ type judge struct {
 	archive archive.SentSeconds
 	choices director.Choices
 	offAir  offair.Stretches
+	// endsHere are the stretches that the node's present clock has dated, and step is how far that clock is ahead of the judge's dates.
+	endsHere offair.Stretches
+	step     time.Duration
 	// silence is how long the source on air has given no sign of life. A slow camera gives one each second.
 	silence time.Duration
 	// readAt is when the log last had all that the other origin had given to keepers.
@@ -145,10 +150,41 @@ func (j judge) start(s sent.Second) slicer.Start {
 	return slicer.Start{Made: j.node.Date(j.local.Add(-time.Since(s.Made))), Lead: s.Lead, Sent: s.ID, Telescope: s.Telescope}
 }
 
+// onClockOf returns the judge with its dates on the clock that has dated a second.
+func (j judge) onClockOf(s sent.Second) judge {
+	if j.step = s.Former.Step; j.step != 0 {
+		j.offAir = onFormerClock(j.offAir, j.step, j.node.HasMetClock(s.Former.Run), j.endsHere)
+	}
+	return j
+}
+
+// onFormerClock moves the stretches back by a step. The node has brought them all to its own clock if that has met the former one.
+// Otherwise only those that it has dated itself are moved. They also count where they were, since the second is then signed with its former date.
+func onFormerClock(all offair.Stretches, step time.Duration, met bool, own offair.Stretches) (moved offair.Stretches) {
+	if !met {
+		moved, all = slices.Clone(all), own
+	}
+	for _, off := range all {
+		moved = append(moved, off.On(0, -step))
+	}
+	return moved
+}
+
+// signedLater returns how much a second's date moves when it is signed. Readers compare two clocks only if they have met.
+func (j judge) signedLater(s sent.Second) time.Duration {
+	if j.node.HasMetClock(s.Former.Run) {
+		return s.Former.Step
+	}
+	return 0
+}
+
+func (j judge) now() unit.Instant { return j.node.Date(j.local).Add(-j.step) }
+
 func (j judge) fate(s sent.Second) sent.Fate {
 	if fate := j.archive.FateOf(s); fate != sent.Wanted {
 		return fate
 	}
+	j = j.onClockOf(s)
 	timing := timingOf(s, j.start(s))
 	if !j.node.KnowsAirtime(timing) {
 		return sent.Unknown
@@ -198,7 +234,7 @@ const (
 
 // needFor returns the need for all of a second. The show wants a telescope in reserve only while it has no other picture.
 func (j judge) needFor(s sent.Second, made unit.Instant) need {
-	switch min(j.choices.StandingOf(s.Telescope, made), j.choices.StandingOf(s.Telescope, made.Add(s.Span))) {
+	switch min(j.standingOf(s.Telescope, made), j.standingOf(s.Telescope, made.Add(s.Span))) {
 	case director.Chosen:
 		return needed
 	case director.InReserve:
@@ -207,8 +243,16 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	return needless
 }
 
+func (j judge) standingOf(telescope string, at unit.Instant) director.Standing {
+	future := j.now().Add(settledAfter)
+	if standing, setBack := j.choices.StandingSinceSetBack(telescope, future); setBack && j.step == 0 && at < future {
+		return standing
+	}
+	return j.choices.StandingOf(telescope, at)
+}
+
 func (j judge) needAt(at unit.Instant) need {
-	now := j.node.Date(j.local)
+	now := j.now()
 	endedSince := slices.ContainsFunc(j.offAir, func(off offair.Stretch) bool { return off.From > at && now.Sub(off.From) > settledAfter })
 	switch had, known := j.archive.HadPicture(at); {
 	case had || j.offAir.Touch(at, cutByEnd):
@@ -221,17 +265,17 @@ func (j judge) needAt(at unit.Instant) need {
 
 // isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.
 func (j judge) isChosenInFuture(telescope string) bool {
-	now := j.node.Date(j.local)
+	now := j.now()
 	return j.choices.StandingOf(telescope, now) != director.Chosen && j.choices.NamesAfter(telescope, now)
 }
 
 // refusal returns the fate of a second that ends at some time, and that the decisions which this origin has do not want.
 func (j judge) refusal(at unit.Instant) sent.Fate {
-	age, agreedAt := j.node.Date(j.local).Sub(at), j.node.DecisionsKnownUntil()
+	age, agreedAt := j.now().Sub(at), j.node.DecisionsKnownUntil()
 	switch {
 	case age < settledAfter || j.recovering:
 		return sent.Unknown
-	case agreedAt >= at:
+	case agreedAt >= at.Add(j.step):
 		return sent.Unwanted
 	case j.paired || agreedAt != 0:
 		return sent.Unconfirmed

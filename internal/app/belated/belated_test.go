@@ -1,6 +1,7 @@
 package belated
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -13,19 +14,55 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
+	"umbra/lab/knownbug"
 )
 
 // After a clock was set back, each new decision is dated above the last, and so in the future.
 func TestATelescopeIsNotPassedOverWhileACutToItIsDatedInTheFuture(t *testing.T) {
 	const now = 100
-	var cuts []decision.Decision
-	for at, telescope := range map[unit.Instant]string{now - 20: "south", now - 10: "east", now + 10: "west", now + 11: "north"} {
-		cuts = append(cuts, decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(at)), Value: "cut:" + telescope, Basis: decision.Decided, At: at})
-	}
-	j := judge{node: new(failover.Broadcaster), local: now, choices: director.ChoicesAmong(cuts)}
+	cuts := cutsAt(map[unit.Instant]string{now - 20: "south", now - 10: "east", now + 10: "west", now + 11: "north"})
+	j := judge{node: new(failover.Broadcaster), local: now, choices: cuts}
 	for telescope, want := range map[string]bool{"south": false, "east": false, "West": true, "north": true} {
 		if got := j.isChosenInFuture(telescope); got != want {
 			t.Errorf("for %s it says %v", telescope, got)
+		}
+	}
+}
+
+func cutsAt(cuts map[unit.Instant]string) director.Choices {
+	var all []decision.Decision
+	for at, telescope := range cuts {
+		all = append(all, decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(at)), Value: "cut:" + telescope, Basis: decision.Decided, At: at})
+	}
+	return director.ChoicesAmong(all)
+}
+
+func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
+	const now, then = 100e9, 3700e9
+	j := judge{node: new(failover.Broadcaster), local: now, choices: cutsAt(map[unit.Instant]string{then - 9e9: "south", then: "north", then + 1: "east"})}
+	needFor := func(telescope string) need { return j.needFor(sent.Second{Telescope: telescope}, now) }
+	for telescope, want := range map[string]need{"west": needless, "south": needless, "east": needed} {
+		if got := needFor(telescope); got != want {
+			t.Errorf("the need for %s is %d, not %d", telescope, got, want)
+		}
+	}
+	var seen error
+	if needFor("north") == needed {
+		seen = errors.New("north is wanted after the cut to east")
+	}
+	knownbug.Open(t, "After an origin's clock is set back, a telescope that you cut away from is still archived, until the clock has made up that time.", seen)
+}
+
+// The break was from 20 s to 40 s by the clock that dated the sender's seconds, and the origin's clock is now an hour ahead of that.
+func TestABreakIsFoundOnTheClockThatDatedTheSecond(t *testing.T) {
+	former, present := offair.Stretches{{From: 20e9, To: 40e9}}, offair.Stretches{{From: 3620e9, To: 3640e9}}
+	for name, off := range map[string]offair.Stretches{
+		"the clock was set while the origin ran": onFormerClock(present, time.Hour, true, nil),
+		"it restarted before the break":          onFormerClock(present, time.Hour, false, present),
+		"it restarted after the break":           onFormerClock(former, time.Hour, false, nil),
+	} {
+		if off.Touch(10e9, time.Second) || !off.Touch(30e9, time.Second) || off.Touch(50e9, time.Second) {
+			t.Errorf("%s: the times off air are %v", name, off)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/decision"
@@ -90,6 +91,18 @@ func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
 		}
 	}
 	return standing
+}
+
+// StandingSinceSetBack reports whether some choices are dated in the future, so that a clock must have been set back since.
+// It then returns the best standing that a telescope may have had since. A choice that was made after the setting is dated just above the last, so its time is unknown.
+func (choices Choices) StandingSinceSetBack(telescope string, now unit.Instant) (best Standing, setBack bool) {
+	for i := len(choices) - 1; i >= 0 && choices[i].at > now; i-- {
+		best, setBack = max(best, choices[:i+1].StandingOf(telescope, unit.Never)), true
+		if i > 0 && choices[i].at.Sub(choices[i-1].at) > time.Microsecond {
+			break
+		}
+	}
+	return best, setBack
 }
 
 // NamesAfter reports whether a telescope is cut to, or goes on air, after some time.

@@ -39,6 +39,14 @@ type Second struct {
 	Delay Delay
 	// Undated says that Made may be wrong by any amount, since its clock was never compared with the broadcast's.
 	Undated bool
+	// Former is zero unless Made is by a clock that the broadcast has since left.
+	Former FormerClock
+}
+
+// FormerClock names such a clock by its chunk.Header.Run. The present one is Step ahead of it.
+type FormerClock struct {
+	Run  uint64        `cbor:"1,keyasint,omitempty"`
+	Step time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // A Delay says why a second comes later than its date.

@@ -22,6 +22,9 @@ func (b *Broadcaster) Date(local unit.Instant) unit.Instant { return local.Add(b
 // ClockRun returns the chunk.Header.Run of the clock that Date reads.
 func (b *Broadcaster) ClockRun() uint64 { return b.clock.run }
 
+// HasMetClock reports whether the node has compared its clock with another for sure. Its chunks then tell readers how.
+func (b *Broadcaster) HasMetClock(run uint64) bool { return run != 0 && b.hasMet(run) }
+
 // SourceSilence returns how long ago the source last wrote, up to a minute.
 func (b *Broadcaster) SourceSilence(local unit.Instant) time.Duration {
 	return b.Feed.silence(b.Date(local))

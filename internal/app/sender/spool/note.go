@@ -50,6 +50,8 @@ type note struct {
 	Followed unit.Instant `cbor:"12,keyasint,omitempty"`
 	// Clocks is that of the last Comparison.
 	Clocks [2]uint64 `cbor:"13,keyasint"`
+	// FormerClock names the clock of FormerAhead.
+	FormerClock uint64 `cbor:"14,keyasint,omitempty"`
 }
 
 // encode leaves out the shortest runs of Saved if the sector has no room for all. It has room for over twenty.

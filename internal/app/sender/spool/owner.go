@@ -149,6 +149,9 @@ func (s *Spool) Compare(with Comparison) {
 		ahead := with.Ahead + boot.At.Sub(n.Boot.At)
 		change := (*cmp.Or(n.Ahead, &ahead) - ahead).Abs()
 		if change > mostDrift+with.Margin {
+			if t == s.own || n.ResetAfter < t.last {
+				n.FormerClock = n.Clocks[0]
+			}
 			n.ResetAfter, n.FormerAhead = t.last, *n.Ahead
 		}
 		// A clock that came and went unseen may have dated an end or a cut, and may have been wrong.
@@ -179,4 +182,15 @@ func (s *Spool) Ahead(id sent.ID, ofOwn time.Duration) time.Duration {
 		return ofOwn
 	}
 	return *t.note.Ahead
+}
+
+// Former returns the clock by which Ahead dates a second, if this computer has seen the broadcast leave that.
+func (s *Spool) Former(id sent.ID, ofOwn time.Duration) sent.FormerClock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tapeOf(id.Tape)
+	if id.Number > t.note.ResetAfter || t != s.own && !s.isOfThisBoot(t.note) {
+		return sent.FormerClock{}
+	}
+	return sent.FormerClock{Run: t.note.FormerClock, Step: ofOwn + s.own.note.Boot.At.Sub(t.note.Boot.At) - t.note.FormerAhead}
 }

@@ -313,7 +313,7 @@ func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *test
 			synctest.Test(t, func(t *testing.T) {
 				fsys, boot := fakedisk.New(), Boot{ID: "a"}
 				s := openIn(t, fsys, boot)
-				s.Compare(Comparison{Ahead: 0})
+				s.Compare(Comparison{Clocks: [2]uint64{7}})
 				record(s, 2)
 				if restarts {
 					s.Close()
@@ -325,6 +325,9 @@ func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *test
 				owed := s.Owed(0, 3)
 				if before, after := s.Ahead(owed[1].ID, change), s.Ahead(owed[2].ID, change); before.Abs() > mostDrift || after != change {
 					t.Errorf("the seconds around a change of %v are moved by %v and %v", change, before, after)
+				}
+				if got := s.Former(owed[1].ID, change); change.Abs() > mostDrift && got != (sent.FormerClock{Run: 7, Step: change}) || s.Former(owed[2].ID, change).Step != 0 {
+					t.Errorf("after a change of %v, the former clock is %+v", change, got)
 				}
 				settleAll(s, sent.Unwanted)
 				s.Close()

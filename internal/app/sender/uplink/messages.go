@@ -135,6 +135,7 @@ type Second struct {
 	Late, Took time.Duration
 	Delay      sent.Delay
 	Undated    bool
+	Former     sent.FormerClock
 }
 
 // Request with a Chunk hands in its one second, and gets no answer. One with a Key gets a bool. Any other gets a []sent.Fate.
