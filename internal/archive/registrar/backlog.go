@@ -46,8 +46,8 @@ func (b *backlog) take(report rpc.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s, now := &b.state, report.Unarchived
-	now.Lost, now.Dropped = now.Lost+report.Inherited.Lost, now.Dropped+report.Inherited.Dropped // only its disk has those counts too
-	if report.Run != s.Run && report.LostDisk {                                                  // the disk may also be an old copy, which has some of them
+	now.Lost, now.Dropped = now.Lost+report.Besides.Lost, now.Dropped+report.Besides.Dropped // only its disk has those counts too
+	if report.Run != s.Run && report.LostDisk {                                              // the disk may also be an old copy, which has some of them
 		s.Gone.Waiting = slices.Concat(s.Gone.Waiting, without(s.Last.Waiting, now.Waiting))
 		s.Gone.Lost += max(0, s.Last.Lost-now.Lost) + max(0, s.Last.Unnamed-now.Unnamed)
 		s.Gone.Dropped += max(0, s.Last.Dropped-now.Dropped)

@@ -104,8 +104,8 @@ func (r *Registrar) report() rpc.Report {
 	report := r.standing()
 	report.Unarchived = r.stream.spool.ranges(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
-	_, _, report.Inherited = r.backlog.counts()
-	report.SetAside = r.stream.feed.offAir.setAside.Load()
+	_, _, report.Besides.Missing = r.backlog.counts()
+	report.Besides.SetAside = r.stream.feed.offAir.setAside.Load()
 	unknown := r.stream.feed.CountUnknown(Unknown{})
 	report.LossesUnknown, report.OthersUnknown = unknown.Own, unknown.Other
 	return report

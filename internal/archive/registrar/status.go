@@ -74,7 +74,7 @@ func (r *Registrar) Status() Status {
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()
 	_, report, inTouch := r.other()
-	s.ChunksSetAside = r.stream.feed.offAir.setAside.Load() + report.SetAside
+	s.ChunksSetAside = r.stream.feed.offAir.setAside.Load() + report.Besides.SetAside
 	if !s.Closed {
 		s.Owing = r.debtors(inTouch)
 	}

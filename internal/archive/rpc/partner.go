@@ -35,13 +35,11 @@ type Report struct {
 	Sole bool
 	// Read is the other origin's run, once it has read that one's whole catalogue.
 	Read catalogue.RunID
-	// Unarchived has the chunks that it signed itself, and Inherited those that are missing with the other's lost disks.
+	// Unarchived has the chunks that it signed itself and owes the archive.
 	Unarchived Unarchived
-	Inherited  Missing
+	Besides    Besides
 	// LossesUnknown counts the times for which it cannot say how much it lost, and OthersUnknown those that the other origin has ever reported.
 	LossesUnknown, OthersUnknown int64
-	// SetAside counts the chunks on its disk that it has signed, and takes to be from off air.
-	SetAside int64
 	// Telescopes names those for which it knows of a station.
 	Telescopes []string
 }
@@ -52,6 +50,14 @@ type Unarchived struct {
 	Waiting []ChunkRange
 	Unnamed int64 // wait too, beyond the ranges that fit
 	Missing
+}
+
+// Besides counts the other chunks that the archive lacks, and that only this origin knows of.
+type Besides struct {
+	// Missing went with the other origin's lost disks.
+	Missing
+	// SetAside are on its disk. It has signed them, and takes them to be from off air.
+	SetAside int64 `cbor:",omitempty"`
 }
 
 // Missing counts chunks that will not be archived.
