@@ -2,45 +2,84 @@
 
 package e2e
 
+// The documented web server in front of gateways.
+
 import (
 	"fmt"
+	"io"
 	"net/http"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
-
-	"umbra/lab/knownbug"
 )
 
-// ffmpeg and mpv quit after 100 reloads with nothing new. They reload each second, unless the answers are slow.
-func TestEveryPlayerBehindNginxIsSlowedWhileTheEncoderIsAway(t *testing.T) {
+func fetchAs(t *testing.T, userAgent, url string) (status int, body string) {
+	t.Helper()
+	request, err := http.NewRequest(http.MethodGet, url, nil)
+	must(t, err)
+	request.Header.Set("User-Agent", userAgent)
+	response, err := (&http.Client{Timeout: patience}).Do(request)
+	must(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	must(t, err)
+	return response.StatusCode, string(text)
+}
+
+// ffmpeg and mpv quit after 100 reloads with nothing new. They reload after half the target duration.
+func TestEveryFFmpegBehindNginxIsSlowedWhileTheEncoderIsAway(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
 	encoder := publish(t, origin.RTMPURL, "-s", "160x90")
 	gateway := startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort))
-	eventually(t, "a playlist", func() bool { return playlistStatus(t, gateway.Gateway) == http.StatusOK })
 	front := startNginx(t, gateway, gateway) + "/live.m3u8"
-	eventually(t, "a playlist in the cache", func() bool { return playlistStatus(t, front) == http.StatusOK })
 	encoder.kill()
-	gateway.waitState("source-idle")
+	target := func(userAgent string) (seconds int) {
+		_, list := fetchAs(t, userAgent, front)
+		_, rest, _ := strings.Cut(list, "TARGETDURATION:")
+		fmt.Sscanf(rest, "%d", &seconds)
+		return seconds
+	}
+	eventually(t, "ffmpeg to be told to reload more slowly", func() bool { return target("Lavf/61.7.100") > 2 })
+	for range 10 {
+		if mpv, other := target("libmpv"), target("Safari"); mpv <= 2 || other != 2 {
+			t.Fatalf("mpv gets a target of %d s, and a browser one of %d s", mpv, other)
+		}
+	}
+}
 
-	const players, seconds = 10, 10
-	var reloads atomic.Int64
-	var playing sync.WaitGroup
-	for range players {
-		playing.Go(func() {
-			for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(time.Second) {
-				if reloads.Add(1); playlistStatus(t, front) != http.StatusOK {
-					t.Error("a playlist was refused")
-				}
-			}
-		})
+// fakeGateway answers with its name. It takes so long over the small picture's playlist.
+func fakeGateway(t *testing.T, name string, wait time.Duration) *node {
+	n := &node{process: &process{t: t}}
+	n.Gateway = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/live-small.m3u8" {
+			time.Sleep(wait)
+		}
+		io.WriteString(w, name)
+	}))
+	return n
+}
+
+// While the origin is away, gateways answer only after 4 s.
+func TestNginxWithNothingCachedWaitsForSlowGateways(t *testing.T) {
+	t.Parallel()
+	front := startNginx(t, fakeGateway(t, "first", 4*time.Second), fakeGateway(t, "second", 4*time.Second))
+	if status, _ := fetchAs(t, "Safari", front+"/live-small.m3u8"); status != http.StatusOK {
+		t.Errorf("nginx answers %d", status)
 	}
-	playing.Wait()
-	var quick error
-	if each := reloads.Load() / players; each > seconds/2 {
-		quick = fmt.Errorf("each player reloaded %d times in %d s", each, seconds)
+}
+
+// In a split, two gateways that are both well can follow different origins.
+func TestNginxDoesNotMixTwoGatewaysThatBothAnswer(t *testing.T) {
+	t.Parallel()
+	front := startNginx(t, fakeGateway(t, "first", 0), fakeGateway(t, "second", 0))
+	last, changes := "first", 0
+	for range 20 {
+		if _, from := fetchAs(t, "Safari", front+"/live.m3u8"); from != last {
+			last, changes = from, changes+1
+		}
 	}
-	knownbug.Open(t, "Behind a cache that several players share, ffmpeg and mpv can quit if the encoder is away for over 100 s.", quick)
+	if changes > 2 { // a stall of this computer can pass for a failure
+		t.Errorf("a player was moved between the gateways %d times in 20 reloads", changes)
+	}
 }

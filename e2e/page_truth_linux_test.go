@@ -3,13 +3,10 @@ package e2e
 // A page passes nothing old off as present.
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
-
-	"umbra/lab/knownbug"
 )
 
 // openBlockable opens a page with a gateway. After block, its network lets only the web through.
@@ -84,9 +81,5 @@ func TestTheReplayTellsAViewerWhoSavesDataWhatItCostsAndLeadsBack(t *testing.T) 
 	live.waitText("state", "Live")
 	live.visit(eval[string](live, `document.getElementById("replay").href`))
 	eventually(t, "the way back to the live show", func() bool { return live.seen("to-live") })
-	var silent error
-	if text := eval[string](live, "document.body.innerText"); !strings.Contains(text, "full picture") {
-		silent = errors.New("the page does not say that the replay is of the full picture")
-	}
-	knownbug.Open(t, "For a viewer who saves data, the replay plays the full picture, and does not say so.", silent)
+	live.waitText("full-only", "full picture")
 }

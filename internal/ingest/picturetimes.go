@@ -17,9 +17,21 @@ type pictureTimes struct {
 	interval media.Ticks // the mean between the last two that had one
 	idrDelay media.Ticks
 	reorders bool
+	// sendsDTS says that the encoder has given a picture two times. Until then, decoding stands in for it.
+	sendsDTS bool
+	decoding decodingTimes
 }
 
 func (t *pictureTimes) of(stamp elementary.Stamp, slice elementary.Slice) (dts, pts media.Ticks) {
+	// The picture order count gives the order of showing. It counts fields, two to a frame.
+	var fields media.Ticks
+	ordered := !slice.IDR && slice.OrderBits > 0
+	if unused := 32 - slice.OrderBits; ordered {
+		fields = media.Ticks(int32((slice.Order-t.order)<<unused) >> unused)
+	}
+	if t.sendsDTS = t.sendsDTS || stamp.DTS != stamp.PTS; stamp.Known && !t.sendsDTS {
+		stamp.DTS = t.decoding.of(stamp.PTS, t.pts, fields < 0)
+	}
 	if dts, pts = stamp.DTS, stamp.PTS; stamp.Known {
 		if step := (dts - t.stamped) / max(t.since, 1); t.since > 0 && step > 0 && step <= maxExposure {
 			t.interval = step
@@ -28,10 +40,8 @@ func (t *pictureTimes) of(stamp elementary.Stamp, slice elementary.Slice) (dts, 
 	} else {
 		interval := cmp.Or(t.interval, statedInterval(slice.SPS), usualInterval)
 		dts = t.dts + interval
-		if pts = dts + t.idrDelay; t.reorders && !slice.IDR && slice.OrderBits > 0 {
-			// The picture order count gives the order of showing. It counts fields, two to a frame.
-			unused := 32 - slice.OrderBits
-			pts = t.pts + interval*media.Ticks(int32((slice.Order-t.order)<<unused)>>unused)/2
+		if pts = dts + t.idrDelay; t.reorders && ordered {
+			pts = t.pts + interval*fields/2
 		}
 		if t.since > 0 {
 			t.since++

@@ -24,8 +24,6 @@ const (
 	// stoppedWait is how long a request for the playlist waits for a segment while the show has stopped. It is longer than
 	// the documented web server waits, so that one tries the other gateway all the same.
 	stoppedWait = 4 * time.Second
-	// idleWait is the same while the encoder is away. The web server must not time out on it, since it may have no playlist yet.
-	idleWait = 2500 * time.Millisecond
 	// stoppedFor is how long the show counts as stopped after the last sign of it. Viewers play again within that.
 	stoppedFor = 15 * time.Second
 	// currentFor is how long the gateway counts as current after the last sign of it, and its newest file as new.
@@ -43,7 +41,6 @@ type Gateway struct {
 	mux     http.ServeMux
 	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
 	inTime  atomic.Pointer[period]    // the latest in which the origin's slices came in time
-	cached  atomic.Pointer[time.Time] // when a cache was last allowed to keep the playlist
 
 	maker fileMaker // only Run uses it
 }
@@ -203,14 +200,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, reason)
 		return
 	}
-	if reason != "" || v.state == playout.SourceIdle {
-		wait := stoppedWait
-		if v.state == playout.SourceIdle {
-			wait = idleWait
-		}
+	if reason != "" && v.state != playout.SourceIdle {
 		select {
 		case <-v.replaced:
-		case <-time.After(wait):
+		case <-time.After(stoppedWait):
 		case <-r.Context().Done():
 		}
 		v = g.current.Load()
@@ -226,22 +219,21 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 			list.items[i].title = moveUpTitle
 		}
 	}
+	first, startsRun := &list.items[0], len(listed) == len(files) && list.breaks > 0
+	ownGap := startsRun && v.beginsAfterOwnGap()
 	// VLC would wait out a leap of the timeline that is not marked. The item keeps its count of breaks.
-	if len(listed) == len(files) && files[0].leaps && list.breaks > 0 {
-		list.items[0].isBreak, list.breaks = true, list.breaks-1
+	if startsRun && files[0].leaps || ownGap && isVLC(r.UserAgent()) {
+		first.isBreak, first.uri, list.breaks = true, g.name+"/"+files[0].markedName(), list.breaks-1
 	}
 	list.ended, list.blocking = v.state == playout.Ended, false
-	serveBytes(w, r, playlistType, g.caching(v), list.text())
-}
-
-// caching lets a cache keep only an occasional playlist while the encoder is away. It needs one to fall back on,
-// but each that it keeps is a second of quick answers, in which players use up their tries.
-func (g *Gateway) caching(v *gatewayView) string {
-	if last := g.cached.Load(); v.state == playout.SourceIdle && last != nil && time.Since(*last) < stoppedFor {
-		return noCaching
+	outage := !list.ended && v.outageTarget() > liveTarget
+	if outage && usesFFmpeg(r.UserAgent()) {
+		list.leastTarget = v.outageTarget()
 	}
-	g.cached.Store(new(time.Now()))
-	return playlistCaching
+	if ownGap || outage {
+		w.Header().Set("Vary", "User-Agent")
+	}
+	serveBytes(w, r, playlistType, playlistCaching, list.text())
 }
 
 func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {

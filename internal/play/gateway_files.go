@@ -43,10 +43,18 @@ type gatewayFile struct {
 }
 
 func (f *gatewayFile) listedName() string {
-	if f.leaps && !f.isBreak {
-		return strings.Replace(f.name, ".", firstMark+".", 1)
+	if f.leaps {
+		return f.markedName()
 	}
 	return f.name
+}
+
+// markedName is its name after a discontinuity, under which it repeats the initialisation segment.
+func (f *gatewayFile) markedName() string {
+	if f.isBreak {
+		return f.name
+	}
+	return strings.Replace(f.name, ".", firstMark+".", 1)
 }
 
 // fileMaker turns a gateway's chunks into its files.

@@ -3,9 +3,7 @@ package play
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"umbra/internal/stream/media"
@@ -21,28 +19,6 @@ func TestGatewaysAgreeThoughTheOriginNeverLeaps(t *testing.T) {
 		seen = fmt.Errorf("one gateway's segment %d is the other's %d", stayed.number, joined.number)
 	}
 	knownbug.Open(t, "If an origin's segment numbers fall back and no viewer tells it within ten chunks, gateways that start later number the segments differently.", seen)
-}
-
-func TestAGatewayMarksAGapThatOnlyItHad(t *testing.T) {
-	var origin media.Numbering
-	var list string
-	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-		for place := uint32(1); place <= 31; place++ {
-			data := second(t, uint64(place), true, func(c *media.Content) { c.Stretch = 1 })
-			if c := signedBy(&origin, 1, place, noon.Add(time.Duration(place)*time.Second), data); place <= 6 || place == 31 {
-				h.Chunk(c)
-			}
-		}
-		if synctest.Wait(); len(listedBy(g)) != 1 {
-			t.Fatalf("after the gap it lists %v", listedBy(g))
-		}
-		list = askGateway(g, "GET", "/live.m3u8").Body.String()
-	})
-	var seen error
-	if !strings.Contains(list, "#EXT-X-DISCONTINUITY\n") {
-		seen = fmt.Errorf("the playlist is\n%s", list)
-	}
-	knownbug.Open(t, "A gateway does not mark a gap that only it had, so VLC can wait that long again and stay behind.", seen)
 }
 
 func TestAPlayerLeavesALongExposureSoonAfterACut(t *testing.T) {

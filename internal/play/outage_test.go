@@ -103,21 +103,3 @@ func TestAGatewayThatReturnsBetweenKeyframesRefusesUntilItHasCaughtUp(t *testing
 		}
 	})
 }
-
-// ffmpeg and mpv give up after 100 reloads with nothing new, and the documented web server after 3 s with no answer.
-func TestAGatewayAnswersSlowlyWhileTheEncoderIsAway(t *testing.T) {
-	data := second(t, 1, true)
-	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
-		for n := range uint64(10) {
-			h.Chunk(chunkOf(100+n, data))
-		}
-		h.State(playout.SourceIdle)
-		time.Sleep(10 * time.Second)
-		if began := time.Now(); status() != http.StatusOK || time.Since(began) <= liveTarget || time.Since(began) >= 3*time.Second {
-			t.Errorf("it answers %d after %v", status(), time.Since(began))
-		}
-		if got := askGateway(g, "GET", "/live.m3u8").Header().Get("Cache-Control"); got != noCaching {
-			t.Errorf("a cache may repeat each slow answer quickly: %s", got)
-		}
-	})
-}

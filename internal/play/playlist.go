@@ -22,6 +22,8 @@ type playlist struct {
 	blocking bool // a reload may name the segment that it waits for
 	ended    bool
 	items    []item
+	// leastTarget raises the target duration.
+	leastTarget time.Duration
 }
 
 type item struct {
@@ -40,7 +42,7 @@ func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p playlist) text() []byte {
-	target := liveTarget // a viewer's live items never exceed it
+	target := max(liveTarget, p.leastTarget) // a viewer's live items never exceed it
 	var elapsed time.Duration
 	startTag := ""
 	for _, it := range p.items {

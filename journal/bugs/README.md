@@ -21,6 +21,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
+- [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
+- [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)
+- [With keyframes over 30 s apart, the small picture stood still](rare-keyframes-still-small-picture.md)
+- [B-frames with no decoding times were shown at wrong times](b-frames-without-decoding-times.md)
+- [During a split, two gateways list different segments under one number](gateways-differ-during-a-split.md)
+- [With nothing cached, nginx answered 504 while the origin was away](nginx-cold-cache-times-out.md)
+- [After a gap that only its gateway had, VLC stayed half a minute behind](gateways-own-gap-delays-vlc.md)
 - [`also_from` lacked a parent that had just closed the connection](lost-parent-not-named.md)
 - [An origin started without its archive's drive, and forgot the seconds that waited there](origin-without-its-drive.md)
 - [A page said "Live" over a repeated picture that was up to 24 s old](repeated-picture-called-live.md)

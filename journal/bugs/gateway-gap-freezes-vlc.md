@@ -12,4 +12,4 @@
 
 **Test.** TestAGatewayMarksTheFirstSegmentAfterAGap.
 
-**Cost.** A gap that only one gateway had is not marked, because the other gateways list that segment without a mark and must agree with it.
+**Cost.** None. A gap that only one gateway had has [a fix of its own](gateways-own-gap-delays-vlc.md).

@@ -6,12 +6,10 @@
 
 **Cause.** The gateway answered at once while the source was idle, so they used up their 100 reloads.
 
-**Fix.** It gives the slow answer that it already gave while the origin is away.
+**Fix.** Those players reload after half the target duration. In an outage their playlist's target is a fifth of the outage so far, which slows them however quickly a cache answers. Other players' target stays, as HLS demands.
 
-**Test.** TestAGatewayAnswersSlowlyWhileTheEncoderIsAway
+**Wrong turns.** Slow answers came first. At 4 s the documented nginx timed out. At 2.5 s it passed one request on and answered all others from its old copy, so only a few players were slowed. Caching one answer in 15 s did not change that. Both rules are gone.
 
-**Cost.** None. Their reloads still run out in a much longer outage. A viewer holds such a player with a playlist that never ends, which a cache in front of a gateway would not pass on.
+**Test.** TestFFmpegsReloadsAtAGatewayOutlastHoursWithoutAnEncoder and TestEveryFFmpegBehindNginxIsSlowedWhileTheEncoderIsAway. With real programs, ffmpeg, mpv and VLC all went on after 125 s.
 
-**Afterwards.** The first form waited 4 s, which is longer than the documented nginx does. A tester of the fix found that a newcomer then got 504 if nothing was cached. With 2.5 s alone the players quit again, because nginx repeated each answer quickly for a second. So only one answer in 15 s may now be cached.
-
-**Still open.** A later run lost mpv again. nginx passes one request on, and answers the others from its stale copy meanwhile, so the slow answers help only a few players. TestEveryPlayerBehindNginxIsSlowedWhileTheEncoderIsAway is expected to fail.
+**Cost.** ffmpeg and mpv notice the stream's return after up to a tenth of the outage. Their reloads still run out after more than ten hours.

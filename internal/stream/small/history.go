@@ -87,7 +87,7 @@ func (h *history) add(seq uint64, c media.Content) second {
 		h.keyframeAt = len(s.pictures)
 	}
 	s.pictures = append(s.pictures, c.Video...)
-	if c.Settings == nil && len(s.pictures) == len(c.Video) || s.start()-s.pictures[0].DTS > media.MaxSpan || bytesIn(s.pictures) > maxHistoryBytes {
+	if c.Settings == nil && len(s.pictures) == len(c.Video) || bytesIn(s.pictures) > maxHistoryBytes {
 		s.pictures = nil
 	}
 	h.last, h.seq, h.lineage = s, seq, h.lineage.After(c.Video...)

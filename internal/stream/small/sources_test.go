@@ -14,7 +14,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
-	"umbra/lab/knownbug"
 )
 
 // A keyframe that was taken at a low frame rate is shown long after its decoding, and so after all of a short chunk.
@@ -97,13 +96,7 @@ func TestTheSmallPictureMovesBetweenRareKeyframes(t *testing.T) {
 		full = append(full, media.Content{Video: []media.Frame{f}})
 	}
 	full[0].Settings = pictures.Settings
-	made := shrink(t, "ffmpeg", testRate, full)
-	wantMethods(t, made[:30], Encoded)
-	last := made[len(made)-1]
-	if last.Why != nil && last.Why != ErrNoKeyframe {
-		t.Fatal(last.Why)
-	}
-	knownbug.Open(t, "With keyframes over 30 s apart, the small picture stands still from 30 s after each.", last.Why)
+	wantMethods(t, shrink(t, "ffmpeg", testRate, full), Encoded)
 }
 
 // On a busy computer, ffmpeg has exited long before its output has been read.

@@ -20,7 +20,7 @@ var (
 	// ErrLate is the failure of an ffmpeg that hangs, or lacks processor time.
 	ErrLate = errors.New("ffmpeg is too slow")
 	// ErrNoKeyframe is why a chunk cannot be decoded.
-	ErrNoKeyframe = errors.New("the full picture has had no keyframe to start from")
+	ErrNoKeyframe = errors.New("the full picture has had no recent keyframe to start from")
 )
 
 // outcome is what ffmpeg made of one chunk, or why it made nothing.

@@ -100,9 +100,10 @@ function lock(reason) {
 /** An origin that has restarted may have another token, stream key or port. @param {string | undefined} run */
 async function retryToken(run) {
   triedRun = run;
+  const tried = token.value; // the address may bring another meanwhile
   try {
-    if (await token.try(token.value)) await unlock();
-    else lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
+    if (await token.try(tried)) await unlock();
+    else if (tried === token.value) lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
   } catch (error) {
     triedRun = undefined;
     say("unlock-result", messageOf(error), "critical");

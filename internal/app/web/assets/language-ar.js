@@ -50,7 +50,7 @@ export const sentences = {
   "Ended": "انتهى",
   "Resting": "في استراحة",
   "The broadcast has ended": "انتهى البث",
-  "Thank you for watching, and for passing it on.": "شكرًا على المشاهدة وعلى تمرير البث.",
+  "Thank you for watching.": "شكرًا على المشاهدة.",
   "No more live picture will come.": "لن تصل صورة مباشرة بعد الآن.",
   "Not running": "لا يعمل",
   "umbra is not running": "برنامج umbra لا يعمل",
@@ -75,6 +75,7 @@ export const sentences = {
 
   // The two pictures
   "Save data": "توفير البيانات",
+  "The replay has only the full picture, so it saves no data.": "لا تتوفر الإعادة إلا بالصورة الكاملة، لذا فهي لا توفّر البيانات.",
   "This is the full picture.": "هذه هي الصورة الكاملة.",
   "This is the small picture, because there is no place for you in the full one yet.": "هذه هي الصورة الصغيرة، لأنه لا مكان لك في الصورة الكاملة بعد.",
   "It changes by itself when one opens.": "ستتغير تلقائيًا عندما يتوفر مكان.",
@@ -380,6 +381,12 @@ export const sentences = {
   "{name} is not a rate such as 5Mbps or 800kbps": "{name} ليس سرعة مثل 5Mbps أو 800kbps",
   "{name} is not a size such as 20GB or 500MB": "{name} ليس حجمًا مثل 20GB أو 500MB",
   "watching alone needs an upload of {}: give that to relay nothing, or \"none\" for no limit": "المشاهدة وحدها تحتاج إلى سرعة رفع قدرها {}: أدخل هذه القيمة كي لا تمرر شيئًا، أو \"none\" لإلغاء الحد",
+  "that is more than the whole drive, which holds {name} and has {name} free": "هذا أكبر من القرص كله، فسعته {name} والمتاح منها {name}",
+  "this peer keeps nothing": "هذا النظير لا يحفظ شيئًا",
+  "that is too little to feed anybody: give the connection's whole upload, such as 900Mbps": "هذا لا يكفي لتغذية أحد: أدخل سرعة الرفع الكاملة للاتصال، مثل 900Mbps",
+  "the change is in effect, but {}, so a restart would undo it: {name}": "التغيير ساري المفعول، لكن {}، لذا ستلغيه إعادة التشغيل: {name}",
+  "it could not be saved": "تعذّر حفظه",
+  "only the owner may change settings: open the secret address that umbra printed, or send its token as 'Authorization: Bearer TOKEN'": "المالك وحده يستطيع تغيير الإعدادات: افتح العنوان السري الذي عرضه umbra",
   "a keeper needs at least 1MB": "يحتاج الحافظ إلى 1MB على الأقل",
   "a monthly cap is at least 10MB, or \"none\"": "السقف الشهري 10MB على الأقل، أو \"none\"",
 

@@ -47,7 +47,7 @@ export const sentences = {
   "Ended": "Finalizada",
   "Resting": "En reposo",
   "The broadcast has ended": "La emisión ha terminado",
-  "Thank you for watching, and for passing it on.": "Gracias por verla y por compartirla.",
+  "Thank you for watching.": "Gracias por verla.",
   "No more live picture will come.": "No habrá más imagen en directo.",
   "Not running": "Detenido",
   "umbra is not running": "umbra no está en marcha",
@@ -72,6 +72,7 @@ export const sentences = {
 
   // The two pictures
   "Save data": "Ahorrar datos",
+  "The replay has only the full picture, so it saves no data.": "La repetición solo tiene la imagen completa, así que no ahorra datos.",
   "This is the full picture.": "Esta es la imagen completa.",
   "This is the small picture, because there is no place for you in the full one yet.": "Esta es la imagen pequeña, porque aún no hay sitio para ti en la completa.",
   "It changes by itself when one opens.": "Cambiará sola cuando quede uno libre.",
@@ -377,6 +378,12 @@ export const sentences = {
   "{name} is not a rate such as 5Mbps or 800kbps": "{name} no es una velocidad como 5Mbps o 800kbps",
   "{name} is not a size such as 20GB or 500MB": "{name} no es un tamaño como 20GB o 500MB",
   "watching alone needs an upload of {}: give that to relay nothing, or \"none\" for no limit": "solo para verla hace falta una subida de {}: indícala para no pasar la emisión a nadie, o deja el campo vacío para no poner límite",
+  "that is more than the whole drive, which holds {name} and has {name} free": "eso es más que todo el disco, que tiene {name}, con {name} libres",
+  "this peer keeps nothing": "este par no guarda nada",
+  "that is too little to feed anybody: give the connection's whole upload, such as 900Mbps": "eso no basta para servir a nadie: indica toda la subida de la conexión, por ejemplo 900Mbps",
+  "the change is in effect, but {}, so a restart would undo it: {name}": "el cambio está en vigor, pero {}, así que un reinicio lo desharía: {name}",
+  "it could not be saved": "no se pudo guardar",
+  "only the owner may change settings: open the secret address that umbra printed, or send its token as 'Authorization: Bearer TOKEN'": "solo el propietario puede cambiar los ajustes: abre la dirección secreta que mostró umbra",
   "a keeper needs at least 1MB": "un custodio necesita al menos 1MB",
   "a monthly cap is at least 10MB, or \"none\"": "el tope mensual es de al menos 10MB; deja el campo vacío para no ponerlo",
 

@@ -47,7 +47,7 @@ export const sentences = {
   "Ended": "Terminé",
   "Resting": "Au repos",
   "The broadcast has ended": "La diffusion est terminée",
-  "Thank you for watching, and for passing it on.": "Merci de l’avoir regardée et relayée.",
+  "Thank you for watching.": "Merci de l’avoir regardée.",
   "No more live picture will come.": "Il n’y aura plus d’image en direct.",
   "Not running": "Arrêté",
   "umbra is not running": "umbra n’est pas lancé",
@@ -72,6 +72,7 @@ export const sentences = {
 
   // The two pictures
   "Save data": "Économiser les données",
+  "The replay has only the full picture, so it saves no data.": "La rediffusion n’existe qu’en pleine qualité : elle n’économise donc pas de données.",
   "This is the full picture.": "Vous voyez l’image en pleine qualité.",
   "This is the small picture, because there is no place for you in the full one yet.": "Vous voyez la petite image, car il n’y a pas encore de place pour la pleine qualité.",
   "It changes by itself when one opens.": "Elle changera d’elle-même dès qu’une place se libère.",
@@ -377,6 +378,12 @@ export const sentences = {
   "{name} is not a rate such as 5Mbps or 800kbps": "{name} n’est pas un débit comme 5Mbps ou 800kbps",
   "{name} is not a size such as 20GB or 500MB": "{name} n’est pas une taille comme 20GB ou 500MB",
   "watching alone needs an upload of {}: give that to relay nothing, or \"none\" for no limit": "regarder demande déjà un débit montant de {} : indiquez cela pour ne rien relayer, ou \"none\" pour aucune limite",
+  "that is more than the whole drive, which holds {name} and has {name} free": "c’est plus que le disque entier, qui fait {name} et dont {name} sont libres",
+  "this peer keeps nothing": "ce pair ne garde rien",
+  "that is too little to feed anybody: give the connection's whole upload, such as 900Mbps": "c’est trop peu pour servir quelqu’un : indiquez tout le débit montant de la connexion, par exemple 900Mbps",
+  "the change is in effect, but {}, so a restart would undo it: {name}": "le changement s’applique, mais {}, et un redémarrage l’annulerait : {name}",
+  "it could not be saved": "il n’a pas pu être enregistré",
+  "only the owner may change settings: open the secret address that umbra printed, or send its token as 'Authorization: Bearer TOKEN'": "seul le propriétaire peut changer les réglages : ouvrez l’adresse secrète affichée par umbra",
   "a keeper needs at least 1MB": "un gardien a besoin d’au moins 1MB",
   "a monthly cap is at least 10MB, or \"none\"": "un plafond mensuel est d’au moins 10MB, ou \"none\"",
 

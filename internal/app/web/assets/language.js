@@ -5,7 +5,12 @@
 
 import { SPOKEN, translateWith, write } from "./dom.js";
 
-/** @type {Record<string, (() => Promise<{credit: string, direction?: string, sentences: Record<string, string>}>) | undefined>} */
+/** @typedef {{credit: string, direction?: string, sentences: Record<string, string>}} Language */
+
+/** On a slow line, the page starts in English after this long, and changes when its language has come. */
+const AWAITED_MS = 1500;
+
+/** @type {Record<string, (() => Promise<Language>) | undefined>} */
 const LANGUAGES = {
   ar: () => import("./language-ar.js"),
   es: () => import("./language-es.js"),
@@ -25,20 +30,15 @@ function chosen() {
 
 const wanted = [chosen() ?? "", ...navigator.languages].map((tag) => tag.split("-")[0].toLowerCase());
 const code = wanted.find((tag) => tag === "en" || Object.hasOwn(LANGUAGES, tag)) ?? "en";
-const language = await LANGUAGES[code]?.().catch(() => undefined);
 
 const PART = /\{(?:name)?\}/g;
-const sentences = new Map(Object.entries(language?.sentences ?? {}));
-// The pattern with the most fixed text is tried first.
-const patterns = [...sentences].filter(([english]) => english.match(PART))
-  .sort(([a], [b]) => b.replace(PART, "").length - a.replace(PART, "").length)
-  .map(([english, own]) => ({
-    english: new RegExp(`^${english.split(PART).map((text) => text.replace(/[^\w ]/g, "\\$&")).join("(.+?)")}$`),
-    own,
-  }));
+/** It is empty until a language's file has come. @type {Map<string, string>} */
+let sentences = new Map();
+/** @type {{english: RegExp, own: string}[]} */
+let patterns = [];
 
 /** In text that runs from right to left, a part such as "2 Mbps" must keep its own direction. @param {string} part */
-const setApart = (part) => (language?.direction === "rtl" ? `\u2068${part}\u2069` : part);
+const setApart = (part) => (document.dir === "rtl" ? `\u2068${part}\u2069` : part);
 
 /** @param {string} sentence @returns {string} */
 function translateSentence(sentence) {
@@ -52,9 +52,18 @@ function translateSentence(sentence) {
 }
 
 /** @param {string} text one or more sentences */
-export const translate = (text) => (language ? text.replace(/\S.*?(?:[.?](?= )|(?=\s*$)|(?=\n))/gs, translateSentence) : text);
+export const translate = (text) => (sentences.size ? text.replace(/\S.*?(?:[.?](?= )|(?=\s*$)|(?=\n))/gs, translateSentence) : text);
 
-if (language) {
+/** @param {Language} language */
+function speak(language) {
+  sentences = new Map(Object.entries(language.sentences));
+  // The pattern with the most fixed text is tried first.
+  patterns = [...sentences].filter(([english]) => english.match(PART))
+    .sort(([a], [b]) => b.replace(PART, "").length - a.replace(PART, "").length)
+    .map(([english, own]) => ({
+      english: new RegExp(`^${english.split(PART).map((text) => text.replace(/[^\w ]/g, "\\$&")).join("(.+?)")}$`),
+      own,
+    }));
   document.documentElement.lang = code;
   document.documentElement.dir = language.direction ?? "ltr";
   const walker = document.createTreeWalker(document.documentElement, NodeFilter.SHOW_TEXT);
@@ -68,3 +77,5 @@ if (language) {
   write({ translated: language.credit });
   translateWith(translate);
 }
+
+await Promise.race([LANGUAGES[code]?.().then(speak, () => undefined), new Promise((later) => setTimeout(later, AWAITED_MS))]);

@@ -41,6 +41,6 @@ export const forReader = (plain) => String(plain).replace(/\d*\.\d+/g, (number) 
  * @param {string} unit
  */
 export function amount(field, unit) {
-  const text = fromReader(field.value);
+  const text = fromReader(field.value).replace(/([kmgt]i?)o$/i, "$1B"); // French counts octets
   return /^\d*\.?\d+$/.test(text) ? `${text} ${unit}` : text;
 }

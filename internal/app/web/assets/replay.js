@@ -313,7 +313,7 @@ async function showChapters() {
     .concat(status?.programme?.markers?.filter(({ name }) => !archived.has(momentKey(name))) ?? [])
     .sort((a, b) => a.time_ms - b.time_ms);
   fill("chapters", chapterLinks(markers, (timeMs) => `#at=${timeMs}`));
-  show({ "to-live": !!status?.player && [status.state, status.showing?.state].includes("live") });
+  show({ "to-live": !!status?.player && [status.state, status.showing?.state].includes("live"), "full-only": !!status?.showing?.saves_data });
   setTimeout(showChapters, CHAPTERS_MS);
 }
 

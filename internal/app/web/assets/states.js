@@ -39,7 +39,7 @@ const WORDS = {
   "displaced": { label: "Waiting for a place", tone: "degraded", title: "Waiting for a place", detail: "You lost your place, and every other one is taken just now. The picture starts again by itself when one opens." },
   "paused": { label: "Paused", tone: "plain", title: "Paused", detail: "Press play to return to live." },
   "source-idle": { label: "Source offline", tone: "degraded", title: "The source is offline", detail: "You are connected, but no picture is being sent. It starts again by itself." },
-  "ended": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "Thank you for watching, and for passing it on." },
+  "ended": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "Thank you for watching." },
   "resting": { label: "Resting", tone: "plain" }, // only a peer with no player rests
   "missed": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "No more live picture will come." },
   "unanswered": { label: "Not running", tone: "critical", title: "umbra is not running", detail: "Start it again, and this page will carry on by itself." },

@@ -6,18 +6,21 @@ import { request } from "./api.js";
 /** Finds the token in what was typed or pasted: the token itself, or an address that holds it. @param {string} text */
 const tokenIn = (text) => /[#&]token=([^&\s]+)/.exec(text)?.[1] ?? text.trim();
 
+const RETRY_MS = 1000;
+
 export class Token {
   static #KEY = "umbra-token";
   #storage;
 
   /**
    * @param {Storage} storage where it is remembered
-   * @param {() => void} [onNew] called when the address brings another token to a page that is open
+   * @param {() => void} [onNew] called when the address has brought another token
    */
   constructor(storage, onNew) {
     this.#storage = storage;
-    this.#takeFromAddress();
-    addEventListener("hashchange", () => this.#takeFromAddress() && onNew?.());
+    const take = async () => await this.#takeFromAddress() && onNew?.();
+    take();
+    addEventListener("hashchange", take);
   }
 
   get value() {
@@ -31,17 +34,22 @@ export class Token {
   /** Asks umbra about a token, and keeps it if it is the right one. @param {string} text a token, or an address with one */
   async try(text) {
     const token = tokenIn(text);
-    const accepted = /^[!-~]+$/.test(token) && (await request("/status", { token })).can_control;
+    const accepted = /^[!-~]+$/.test(token) && !!(await request("/status", { token })).can_control;
     if (accepted) this.#storage.setItem(Token.#KEY, token);
     return accepted;
   }
 
   // The token must not stay on a screen that may be shared.
-  #takeFromAddress() {
+  async #takeFromAddress() {
     const given = new URLSearchParams(location.hash.slice(1)).get("token");
     if (!given || !/^[!-~]+$/.test(given)) return false;
-    history.replaceState(null, "", location.pathname);
-    this.#storage.setItem(Token.#KEY, given);
+    history.replaceState(null, "", location.pathname + location.search);
+    if (!this.value) this.#storage.setItem(Token.#KEY, given);
+    // Anybody can send a link with a wrong token, so only umbra's word replaces the one that is kept.
+    while (this.value !== given) {
+      const accepted = await this.try(given).catch(() => new Promise((later) => setTimeout(later, RETRY_MS)));
+      if (accepted === false) return false;
+    }
     return true;
   }
 }

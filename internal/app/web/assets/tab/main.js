@@ -13,6 +13,7 @@ import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "./memory.js";
 import { DELAYED, missingFeature, startAnew } from "./node.js";
+import { saving } from "./saving.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
@@ -206,6 +207,7 @@ document.documentElement.classList.toggle("embedded", self !== top);
 if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
   write({ "other-view": "Return to live" });
+  show({ "full-only": saving.on });
   if (onlyReplay) find("other-view", HTMLAnchorElement).style.display = "none";
 }
 // In another site's frame, the browser may not let the page remember its language.
