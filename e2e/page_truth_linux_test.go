@@ -5,6 +5,7 @@ package e2e
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -82,4 +83,24 @@ func TestTheReplayTellsAViewerWhoSavesDataWhatItCostsAndLeadsBack(t *testing.T) 
 	live.visit(eval[string](live, `document.getElementById("replay").href`))
 	eventually(t, "the way back to the live show", func() bool { return live.seen("to-live") })
 	live.waitText("full-only", "full picture")
+}
+
+// Thousands of pages can stay open after the end.
+func TestAPageWhoseOriginHasLongBeenOffSeldomAsksTheGateway(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	gateway := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	files, err := writeSite(startOrigin(t).Link, "--gateway", gateway)
+	must(t, err)
+	p := openBrowser(t)
+	p.prepare(pretending + `; self.pretend = {state: "ended", parent: "", unanswered_s: 3600, showing: undefined}`)
+	p.visit(serve(t, files))
+	eventually(t, "a look at the gateway", func() bool { return asked.Load() > 0 })
+	time.Sleep(10 * time.Second) // a look takes 4 s
+	if n := asked.Load(); n > 1 {
+		t.Errorf("the page has asked %d times", n)
+	}
 }

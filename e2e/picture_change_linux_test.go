@@ -149,9 +149,8 @@ func checkChange(t *testing.T, name string, frames []drawn, method string) {
 	var still, leap int64
 	last := frames[0]
 	for _, f := range frames {
-		// A page that is starved of processor time starts a new decoder, at a keyframe that may be older.
-		if f.Made < last.Made && f.Decoders == last.Decoders || f.Failures > 0 {
-			t.Fatalf("%s: the picture went back, or the decoder failed: %+v came after %+v", name, f, last)
+		if f.Made < last.Made || f.Decoders != last.Decoders || f.Failures > 0 {
+			t.Fatalf("%s: the picture went back, or the decoder failed or was started again: %+v came after %+v", name, f, last)
 		}
 		if f.ChangingSpeed && f.Width == last.Width {
 			continue
@@ -184,8 +183,8 @@ func openHeadless(t *testing.T, program, address string) {
 }
 
 // Each browser, page and method is tried. With UMBRA_LARGE_TESTS set, all their combinations are, and timed.
+// It runs beside no other test, since a page that is starved of processor time starts a new decoder.
 func TestPagesChangePictureInEveryBrowser(t *testing.T) {
-	t.Parallel()
 	usual := []string{"chromium/site/thinned", "chromium/program/encoded", "firefox-esr/site/encoded", "webkit/site/encoded"}
 	for _, program := range []string{browser.Chromium, browser.Firefox, "webkit"} {
 		for _, page := range []string{"program", "site"} {

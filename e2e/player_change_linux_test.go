@@ -99,8 +99,8 @@ func (n *node) waitShowing(picture, why string) {
 	})
 }
 
+// It runs beside no other test. Whenever VLC is late it leaves out pictures that others need, and their clocks then cannot be read.
 func TestPlayersPlayThroughChangesOfPicture(t *testing.T) {
-	t.Parallel()
 	for _, method := range []string{"encoded", "thinned"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
@@ -117,10 +117,7 @@ func TestPlayersPlayThroughChangesOfPicture(t *testing.T) {
 				viewer.control("save-data", step.body, http.StatusNoContent)
 				viewer.waitShowing(step.picture, step.why)
 				for s, frames := range watchScreens(t, screens) {
-					// VLC leaves out pictures that others need whenever it is late, and their clocks then cannot be read.
-					if onQuietMachine || !strings.HasPrefix(s.name, "vlc") {
-						checkChange(t, s.name+" to the "+step.picture+" picture", frames, method)
-					}
+					checkChange(t, s.name+" to the "+step.picture+" picture", frames, method)
 				}
 			}
 			for _, said := range []string{"playing the small picture", "you chose to save data", "playing the full picture"} {

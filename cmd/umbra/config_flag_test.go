@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,5 +32,17 @@ func TestAConfigFileStandsInItsPlaceAmongTheFlags(t *testing.T) {
 		if !strings.Contains(got, want) {
 			t.Errorf("%.40q gave %q, want %q", text, got, want)
 		}
+	}
+}
+
+// systemd gives a service only a temporary copy of the file.
+func TestARelayWithNoLinkDoesNotSendItsOwnerToACopyOfItsSettings(t *testing.T) {
+	folder, cmd := t.TempDir(), newRelayCommand()
+	path := filepath.Join(folder, "relay.conf")
+	if err := errors.Join(os.WriteFile(path, []byte("link =\n"), 0o600), cmd.ParseFlags([]string{"--config", path})); err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.RunE(cmd, nil); err == nil || !strings.Contains(err.Error(), "relay.conf") || strings.Contains(err.Error(), folder) {
+		t.Errorf("it says: %v", err)
 	}
 }

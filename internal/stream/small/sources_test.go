@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
@@ -106,4 +107,23 @@ func TestOutputThatIsReadAfterFFmpegHasExitedCounts(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantMethods(t, shrink(t, program, testRate, full), Encoded)
+}
+
+// ffmpeg decodes HE-AAC v2, which has one coded channel, to two.
+func TestSoundThatIsDeclaredMonoHasOneChannel(t *testing.T) {
+	t.Parallel()
+	full := show(t, 2, 30, "-ac 1 -ar 24000")
+	full[0].Settings.Audio = media.AudioOf(mpeg4audio.AudioSpecificConfig{
+		Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 24000, ChannelConfig: 1, ExtensionType: mpeg4audio.ObjectTypePS, ExtensionSampleRate: 48000,
+	})
+	made := shrink(t, "ffmpeg", testRate, full[:1])
+	wantMethods(t, made, Encoded)
+	small := parse(t, made[0].Bytes)
+	if small.Settings.Audio.Channels != 1 || len(small.Audio) == 0 {
+		t.Fatalf("it has %d frames of %+v", len(small.Audio), small.Settings.Audio)
+	}
+	const channelPair = 1 // the first three bits of a frame name its first element
+	if slices.ContainsFunc(small.Audio, func(f media.Frame) bool { return f.Data[0]>>5 == channelPair }) {
+		t.Error("its frames hold two channels")
+	}
 }
