@@ -78,3 +78,17 @@ func TestATakeoverDuringPicturesThatRepeatLeavesOutAtMostOneChunk(t *testing.T) 
 		}
 	}
 }
+
+// The first origin's source stopped just after a keyframe, and the backup has that whole second.
+func TestPlayersGoOnInASecondThatTheOtherOriginEndedEarly(t *testing.T) {
+	h, pictures := New(), 0
+	h.Chunk(chunkOf(chunk.Number(1, 11), second(t, 1, true, func(c *media.Content) { pictures, c.Video = len(c.Video), c.Video[:3] })))
+	h.Chunk(chunkOf(chunk.Number(2, 12), second(t, 1, true)))
+	got := 0
+	for _, seg := range h.tsCache.view().segments {
+		got += len(seg.Video)
+	}
+	if got != pictures {
+		t.Errorf("players get %d pictures of a second that has %d", got, pictures)
+	}
+}

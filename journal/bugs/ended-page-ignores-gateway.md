@@ -12,4 +12,4 @@
 
 **Cost.** An ended page that stays open with no origin keeps asking for the gateway's playlist.
 
-**Afterwards.** A tester of the fix measured a request every 2.4 s from each such page. The pause is now a quarter of the time for which the origin has been silent. No test covers that pause.
+**Afterwards.** A tester of the fix measured a request every 2.4 s from each such page. The pause is now a quarter of the time for which the origin has been silent. TestAPageWhoseOriginHasLongBeenOffSeldomAsksTheGateway covers that.

@@ -5,6 +5,7 @@ package mixer
 import (
 	"time"
 
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -23,7 +24,10 @@ func (p Pick) precedes(next Pick) bool {
 	if p.Chunk == nil {
 		return true
 	}
-	return next.Seq > p.Seq && (next.Picture == p.Picture || next.Run != p.Run || !next.Moment().Repeats(p.Moment()))
+	if next.Picture != p.Picture && (next.Run == p.Run && next.Moment().Repeats(p.Moment()) || chain.IsPartOf(next.Chunk, p.Chunk, false)) {
+		return false
+	}
+	return next.Seq > p.Seq
 }
 
 // Chooser picks chunks so that a decoder shows each second at most once, and in order. It moves up only

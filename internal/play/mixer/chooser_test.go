@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/stream/sent"
 )
 
 // In a script, s3 is the small picture's chunk 3, f3 the full one's, and F3 has a keyframe. A word is the small picture's state.
@@ -64,5 +66,19 @@ func TestAfterATakeoverTheOtherPictureRepeatsNoSecond(t *testing.T) {
 	chooser.Chunk(chunk.Small, at(2, 10))
 	if chooser.Skips != 1 {
 		t.Errorf("a second that came in neither picture made %d skips", chooser.Skips)
+	}
+}
+
+func TestASendersSecondIsNotPickedAgainInTheOtherPicture(t *testing.T) {
+	second := func(seq uint64, at time.Duration, number uint32) *chunk.Chunk {
+		link := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: 1, Number: number}, 0)}.Link()
+		return &chunk.Chunk{Header: chunk.Header{Seq: seq, Time: unit.Instant(at), Flags: chunk.Keyframe, Link: link}}
+	}
+	var chooser Chooser
+	chooser.Chunk(chunk.Full, second(chunk.Number(1, 20), 0, 7))
+	for i, want := range []int{0, 1} { // the other origin counts and dates them one second later
+		if picks := chooser.Chunk(chunk.Small, second(chunk.Number(2, uint32(21+i)), time.Duration(1+i)*time.Second, uint32(7+i))); len(picks) != want {
+			t.Errorf("after second 7, second %d is picked %d times", 7+i, len(picks))
+		}
 	}
 }

@@ -33,7 +33,7 @@ type Splicer struct {
 func (s *Splicer) Add(picture chunk.Picture, seq uint64, c media.Content) *media.Segment {
 	var seg *media.Segment
 	if c.Settings != nil || picture == s.decoding && !s.holding {
-		seg = s.splicer.Add(seq, c)
+		seg = s.splicer.AddLive(seq, c)
 	}
 	if seg == nil && picture == chunk.Small {
 		seg = s.hold(seq, c)

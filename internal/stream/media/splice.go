@@ -103,6 +103,14 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 	return seg
 }
 
+// AddLive is Add for a viewer, which may have played the start of a second before another origin brought all of it.
+func (sp *Splicer) AddLive(seq uint64, c Content) *Segment {
+	if sp.started && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) && c.Follows == 0 && !c.repeatsFirst() {
+		c, _ = c.Beyond(sp.lineage)
+	}
+	return sp.Add(seq, c)
+}
+
 // dropped counts the pictures of a chunk that its segment lacks, by the reason.
 type dropped struct {
 	repeated int // the last segment had them

@@ -149,6 +149,7 @@ func (p *Player) WantFrom(now unit.Instant) unit.Instant {
 // for the seconds from where that has stopped, as far as they can still be played in time.
 func (p *Player) StandInFor(now unit.Instant, full *Player) {
 	p.other, full.other, p.resumeAt, p.small = full, p, 0, true
+	p.recent.Small = true
 	p.Played = max(p.Played, full.PlayedBefore) // the screen shows no lower number, so playing one would not make the viewer live
 	p.shareEnding(now, full)
 	if origin := full.Clock.Now(now); origin != 0 && full.Admitted() && !p.Admitted() && full.run == full.Clock.Run {
