@@ -8,8 +8,8 @@
 
 **Fix.** They are mixed 7 to 3.
 
-**Other options and wrong turns.** Keeping stereo would halve the bits of each channel for every source. The same filter let HE-AAC of one channel come out with two under a label of one, so it now mixes that down. No test has that, since Debian's ffmpeg cannot encode HE-AAC.
+**Other options and wrong turns.** Keeping stereo would halve the bits of each channel for every source. The same filter let HE-AAC of one channel come out with two under a label of one, so it now mixes that down.
 
-**Test.** TestSoundIsHeardWhicheverWayTheMicrophoneIsWired
+**Test.** TestSoundIsHeardWhicheverWayTheMicrophoneIsWired and TestSoundThatIsDeclaredMonoHasOneChannel
 
 **Cost.** Such sound is 8 dB quieter, and sound on the right alone 4 dB quieter than it was.

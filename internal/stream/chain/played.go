@@ -39,7 +39,9 @@ func (p *Played) Newest() *chunk.Chunk { return p.chunks[0] }
 func (p *Played) Covers(c *chunk.Chunk, later time.Duration) bool {
 	last, next := p.Newest().Moment(), c.Moment()
 	switch {
-	case slices.ContainsFunc(p.chunks[:], func(old *chunk.Chunk) bool { return old != nil && IsPartOf(c, old, !p.Small) && !p.isCompletedBy(c, old) }):
+	case slices.ContainsFunc(p.chunks[:], func(old *chunk.Chunk) bool {
+		return old != nil && IsPartOf(c, old, !p.Small) && !p.isCompletedBy(c, old)
+	}):
 		return true
 	case c.Run != p.Newest().Run:
 		return later < halfChunk || later < maxApart && p.hasTwin(c)
