@@ -109,7 +109,7 @@ func TestAKeeperThatCannotSaveTheClosingDoesNotCount(t *testing.T) {
 	must(t, s.closeArchive())
 }
 
-func TestAClosedArchiveRecordsNothingButSecrets(t *testing.T) {
+func TestAClosedArchiveRecordsEachDecisionThatLeavesItsShowAlone(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.addFrame(1000)
 	must(t, s.closeArchive())
@@ -119,9 +119,18 @@ func TestAClosedArchiveRecordsNothingButSecrets(t *testing.T) {
 	must(t, err)
 	secret, err := catalogue.Setting{Key: string(decision.KeyOf(decision.SecretKind, "a")), Value: "sealed"}.Decision()
 	must(t, err)
-	must(t, s.origin.origin.Record(mark, title, secret))
+	removal, err := catalogue.Setting{Key: "telescope/east"}.Decision()
+	must(t, err)
+	missed, err := catalogue.Setting{Key: "missed-end/1", Value: "1-2"}.Decision()
+	must(t, err)
+	must(t, s.origin.origin.Record(mark, title, secret, removal, missed))
 	s.await("the origin has dealt with them", func() bool { return !s.origin.origin.Recording() })
-	if log, _ := s.origin.origin.DecisionLog(); len(log.Marks) > 0 || len(log.Settings) != 1 || log.Settings[0].Value != "sealed" {
+	log, _ := s.origin.origin.DecisionLog()
+	var keys []string
+	for _, setting := range log.Settings {
+		keys = append(keys, setting.Key)
+	}
+	if slices.Sort(keys); len(log.Marks) > 0 || !slices.Equal(keys, []string{"secret/a", "telescope/east", "title"}) {
 		t.Errorf("the log has %+v", log)
 	}
 }

@@ -581,3 +581,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restart turned a sender's failed line into a time off air](restart-hid-a-cut-sender.md)
 - [A copy's doubt did not end after the clock was set back](doubt-outlasts-a-clock-set-back.md)
 - [A backup kept seconds that the first origin had lost, and never archived them](backup-sat-on-lost-seconds.md)
+- [After `close`, a removed telescope's key worked again at a restored origin](closing-forgot-removed-telescopes.md)

@@ -8,6 +8,6 @@
 
 **Fix.** That place now refuses every record but revocations and replaced secrets, which change no list and must outlast a restore. The console refuses to mark.
 
-**Test.** TestAClosedArchiveRecordsNothingButSecrets and TestTheArchiveIsClosedOnlyOnceASenderHasDeliveredTheShow.
+**Test.** TestAClosedArchiveRecordsEachDecisionThatLeavesItsShowAlone and TestTheArchiveIsClosedOnlyOnceASenderHasDeliveredTheShow.
 
 **Cost.** In a further show on a closed archive, keepers carry no decisions between the origins.

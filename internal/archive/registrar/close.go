@@ -205,12 +205,11 @@ func (r *Registrar) sendLogs(ctx context.Context, heads catalogue.Heads) []*plac
 	return hosts
 }
 
-// OutlastsClosing reports whether a closed archive still takes a decision. Replaced secrets change no list,
-// and an origin that is restored from its key must learn of them.
+// OutlastsClosing reports whether a closed archive still takes a decision. An origin that is restored from its key
+// must learn of each one, so only those that would change the archived show are left out.
 func OutlastsClosing(f catalogue.File) bool {
 	key, _, isSetting := archived.SettingIn(f.Name)
-	kind := decision.Key(key).Kind()
-	return isSetting && (kind == decision.SecretKind || kind == decision.ReplacedKind)
+	return isSetting && !decision.Key(key).RevisesShow()
 }
 
 // closedWith returns the entry under which the archive was closed with a waiting chunk, or nil.

@@ -33,6 +33,12 @@ const (
 	Conflict Key = "conflict"
 )
 
+// RevisesShow reports whether a decision changes how seconds that were signed earlier are listed, dated or marked.
+func (k Key) RevisesShow() bool {
+	kind := k.Kind()
+	return kind == missedKind || kind == endClockKind || kind == MarkedKind
+}
+
 // conflictShownFor is how long consoles tell of a Conflict.
 const conflictShownFor = 10 * time.Minute
 
