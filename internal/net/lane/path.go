@@ -69,6 +69,8 @@ type Path struct {
 	got, lost uint32 // the child's counts when lossy was last judged
 	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
 	overloaded bool
+	// overflowed says that datagrams have been lost since the path was last free of strain.
+	overflowed bool
 	// othersQueue says that the stream is not the cause of any queue, because the path is wide enough for it and loses little.
 	othersQueue bool
 	crowding    crowding
@@ -148,6 +150,7 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	} else {
 		p.underQueue = 0
 	}
+	p.overflowed = p.strained && (p.overflowed || int32(f.Lost-p.last.Lost) > 0)
 	p.wideEnough = p.wideEnough || p.arriving() >= stream || p.outlastsCuts(now, f, stream)
 	p.othersQueue = p.wideEnough && !p.lossy
 	if p.arriving() >= stream || p.limit == 0 {
@@ -192,6 +195,8 @@ func (p *Path) Slow(stream unit.Rate) {
 	case p.KeepsPace && p.arriving() < stream:
 		least = stream.Times(pacedSpeed)
 	case p.limit == 0:
+	case p.KeepsPace && p.overflowed && p.underQueue < least: // the line has less to spare than wholeSpeed, and repairs would use that up
+		least = stream
 	case p.othersQueue:
 		least = max(min(least, 2*p.arriving()), stream.Times(leastSpeed))
 	default:

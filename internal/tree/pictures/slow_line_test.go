@@ -150,18 +150,28 @@ func TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt(t *testing.T) {
 	}
 }
 
-func TestALineWithAlmostNothingToSpareMakesUpAShortOutage(t *testing.T) {
+// darkAfterOutage returns how many seconds a viewer of the small picture loses in the 80 s after an outage, on a line with a short queue.
+func darkAfterOutage(t *testing.T, rate unit.Rate, seconds float64) int {
 	h := newSaver(t)
-	h.rate, h.queue, h.cutsSmall = 335*unit.Kbps, 200*time.Millisecond, true
-	h.run(1)
+	h.rate, h.queue, h.cutsSmall = rate, 200*time.Millisecond, true
+	h.run(seconds)
 	h.cutsSmall = false
 	h.run(80)
-	dark := int(h.viewer.Played()-slices.Min(slices.Collect(maps.Keys(h.seconds)))) + 1 - len(h.seconds)
 	if len(h.seconds) < 75 {
-		t.Fatalf("it played only %d of 91 s", len(h.seconds))
+		t.Fatalf("it played only %d of over 90 s", len(h.seconds))
 	}
+	return int(h.viewer.Played()-slices.Min(slices.Collect(maps.Keys(h.seconds)))) + 1 - len(h.seconds)
+}
+
+func TestALineWithAlmostNothingToSpareMakesUpAShortOutage(t *testing.T) {
+	if dark := darkAfterOutage(t, 335*unit.Kbps, 1); dark > 0 {
+		t.Errorf("%d s were dark", dark)
+	}
+}
+
+func TestALineWithEvenLessToSpareMakesUpALongerOutage(t *testing.T) {
 	var seen error
-	if dark > 0 {
+	if dark := darkAfterOutage(t, 325*unit.Kbps, 2); dark > 0 {
 		seen = fmt.Errorf("%d s were dark", dark)
 	}
 	knownbug.Open(t, "On a line of under 0.4 Mbps, a viewer that has fallen behind once can keep losing seconds of the small picture.", seen)
