@@ -125,6 +125,9 @@ func (o *Origin) Flush() { o.feed.Close() }
 // Played takes the verified header of the newest slice of an earlier run that a viewer has. It never blocks.
 func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }
 
+// Uploading is that of registrar.Feed. It never blocks.
+func (o *Origin) Uploading() bool { return o.feed.Uploading() }
+
 // SetActing says whether the origin acts, or stands by for another. It never blocks.
 func (o *Origin) SetActing(acting bool) {
 	o.dutyMu.Lock()

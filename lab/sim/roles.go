@@ -137,6 +137,9 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 				task.Go(ctx, func() { a.exchangeDecisions(ctx) })
 			}
 			for task.Sleep(ctx, time.Second) {
+				if p := a.process; p != nil && p.origin.Full.Acting() != nil {
+					p.origin.Full.Acting().SetArchiving(feed.Uploading())
+				}
 				// An origin that has just lost its list of keepers would give a worse link than the last.
 				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.Freshness.CaughtUp() {
 					a.host.record(func() { a.host.sim.archiveLink = link })

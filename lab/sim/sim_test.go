@@ -117,7 +117,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 	var known knownIssues
 	defer known.check(t)
 	err := RunRandom(t.Context(), func(i uint64) *scenario.Scenario { return schedules[i] }, 0, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
-		if known.add(o); o.Report.ViolationCount > 0 && !isFullOriginsBacklog(o.Report) {
+		if known.add(o); o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay --small=false %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
 	})

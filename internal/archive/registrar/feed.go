@@ -47,6 +47,7 @@ type Feed struct {
 	newestLate atomic.Uint64
 	lost       atomic.Int64
 	end        atomic.Int64 // see NoteEnd
+	uploads    atomic.Int32 // of chunks from the spool, under way
 	played     atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
@@ -111,6 +112,9 @@ func (f *Feed) Save(c *chunk.Chunk) {
 
 // Lost counts the chunks of this run for which there was room neither on keepers nor here.
 func (f *Feed) Lost() int64 { return f.lost.Load() }
+
+// Uploading reports whether chunks that wait in the spool are being sent to keepers.
+func (f *Feed) Uploading() bool { return f.uploads.Load() > 0 }
 
 // Chunk takes a chunk that went down the tree. It never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }

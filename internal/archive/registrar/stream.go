@@ -267,7 +267,10 @@ func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file 
 		s.unannounced.remove(e)
 		return nil
 	}
-	if err := depositor.Place(ctx, load); err != nil {
+	s.feed.uploads.Add(1)
+	err = depositor.Place(ctx, load)
+	s.feed.uploads.Add(-1)
+	if err != nil {
 		return err
 	}
 	s.awaitWord(ctx, &item)

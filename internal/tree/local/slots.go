@@ -126,7 +126,22 @@ func (n *Node) Slots() int {
 	if n.Position.Tight || n.Small() {
 		cost = n.safeCost()
 	}
-	return max(n.Limits.MinSlots, n.allotted(cost))
+	slots := n.allotted(cost)
+	if n.Archiving && slots > originKeepsFull {
+		slots-- // for ArchiveSlot
+	}
+	return max(n.Limits.MinSlots, slots)
+}
+
+// ArchiveSlot returns the upload that seconds which wait on an origin's disk get even while slices wait: one slot, or as much
+// of it as the children leave. Those seconds have no other copy, so they come before joiners and climbers, but not before orphans.
+func (n *Node) ArchiveSlot() unit.Rate {
+	if !n.Archiving {
+		return 0
+	}
+	free := n.budget() - n.Account.Cost*unit.Rate(n.Account.Leases())
+	beside, _ := n.Account.Beside()
+	return min(free-beside, tuning.Feed(n.Rate, n.Tuning.SafeCost))
 }
 
 // Allowed returns slots, or MostChildren if that is less.
