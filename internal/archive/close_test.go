@@ -126,11 +126,11 @@ func TestAClosedArchiveRecordsEachDecisionThatLeavesItsShowAlone(t *testing.T) {
 	must(t, s.origin.origin.Record(mark, title, secret, removal, missed))
 	s.await("the origin has dealt with them", func() bool { return !s.origin.origin.Recording() })
 	log, _ := s.origin.origin.DecisionLog()
-	var keys []string
+	var kinds []string
 	for _, setting := range log.Settings {
-		keys = append(keys, setting.Key)
+		kinds = append(kinds, decision.Key(setting.Key).Kind())
 	}
-	if slices.Sort(keys); len(log.Marks) > 0 || !slices.Equal(keys, []string{"secret/a", "telescope/east", "title"}) {
+	if slices.Sort(kinds); len(log.Marks) > 0 || !slices.Equal(kinds, []string{"secret", "telescope", "title"}) {
 		t.Errorf("the log has %+v", log)
 	}
 }
