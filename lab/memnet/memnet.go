@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	oneWay = 10 * time.Millisecond
+	firstPort = 7400
+	oneWay    = 10 * time.Millisecond
 	// A line drops a packet that would wait for longer than maxQueue.
 	maxQueue = 300 * time.Millisecond
 )
@@ -23,7 +24,8 @@ const (
 // Network is ready as its zero value.
 type Network struct {
 	mu    sync.Mutex
-	hosts []*Host
+	count byte // of addresses
+	hosts map[netip.AddrPort]*Host
 }
 
 // Host is a net.PacketConn. It has no deadlines, but a call to SetReadDeadline with a time ends its reading.
@@ -69,21 +71,36 @@ func (l *line) carry(bytes int, enters time.Time) (time.Time, bool) {
 func (n *Network) Add(down, up unit.Rate) *Host {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(len(n.hosts)), 0, 1}), 7400)
+	n.count++
+	return n.add(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, n.count - 1, 0, 1}), firstPort), down, up)
+}
+
+// NewPort returns another port at the host's address, whose line has no limit.
+func (h *Host) NewPort() *Host {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	return h.network.add(netip.AddrPortFrom(h.Addr.Addr(), firstPort+uint16(len(h.network.hosts))), 0, 0)
+}
+
+func (n *Network) add(addr netip.AddrPort, down, up unit.Rate) *Host {
 	h := &Host{Addr: addr, network: n, down: line{rate: down}, up: line{rate: up}, inbox: make(chan packet, 4096), closed: make(chan struct{})}
 	h.stop = sync.OnceFunc(func() { close(h.closed) })
-	n.hosts = append(n.hosts, h)
+	if n.hosts == nil {
+		n.hosts = map[netip.AddrPort]*Host{}
+	}
+	n.hosts[addr] = h
 	return h
 }
 
 func (h *Host) WriteTo(p []byte, addr net.Addr) (int, error) {
 	h.network.mu.Lock()
 	defer h.network.mu.Unlock()
-	ip := addr.(*net.UDPAddr).IP.To4() // nil for IPv6, which no host has
-	if ip == nil || int(ip[1]) >= len(h.network.hosts) || h.Cut.Load() {
+	at := addr.(*net.UDPAddr).AddrPort()
+	to := h.network.hosts[netip.AddrPortFrom(at.Addr().Unmap(), at.Port())]
+	if to == nil || h.Cut.Load() {
 		return len(p), nil
 	}
-	to, sent := h.network.hosts[ip[1]], packet{h.Addr, bytes.Clone(p)}
+	sent := packet{h.Addr, bytes.Clone(p)}
 	if left, ok := h.up.carry(len(p), time.Now()); ok {
 		time.AfterFunc(time.Until(left)+oneWay, func() { to.arrive(sent) })
 	}
