@@ -92,6 +92,7 @@ describes the product as it is today.
 - [Counting hosts that strangers reach](hosts-that-strangers-reach.md)
 - [One rule for every deletion](archive-deletion.md)
 - [Making room for new items, and not waiting for dead keepers](archive-room.md)
+- [A random model of keepers that have room](keepers-with-room.md)
 - [Keeping an item on the hosts that acknowledged it](archive-acknowledged.md)
 - [Damaged version numbers, and chunks that have no entry](archive-recovery.md)
 - [What the operator is told about keepers](archive-roll-call.md)

@@ -271,8 +271,8 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 // that says that its file is later than this one keeps it, unless the list is current, or this peer has given it that file.
 func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item, name string) error {
 	has, err := http.ParseTime(r.Header.Get("If-Modified-Since"))
-	last, same := s.transfers.of(r, item)
-	if err == nil && catalogue.Nanos(has) > headOf(item).date && !(same && last.mayHaveDated(has)) {
+	served := archive.Remote.Memory()
+	if err == nil && catalogue.Nanos(has) > headOf(item).date && !served.MayHaveLeft(downloadOf(r, item), has) {
 		view, err := s.view(r.Context(), archive)
 		if err != nil {
 			return err
@@ -281,7 +281,10 @@ func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive ht
 			return fmt.Errorf("your file is later than the one in this list, and %w. If a download of it broke off, delete it", client.ErrNotCurrent)
 		}
 	}
-	return s.transfers.serve(r, item, func() error { return s.serveInFolder(w, r, archive, item, name) })
+	if err := s.transfers.admit(r, item); err != nil {
+		return err
+	}
+	return recordForWget(w, r, served, item, func(w http.ResponseWriter) error { return s.serveInFolder(w, r, archive, item, name) })
 }
 
 // hadTime reports whether an item's bytes were once added with the given time, to the second.

@@ -1,12 +1,10 @@
 package archive_test
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"umbra/lab/knownbug"
 )
@@ -57,30 +55,6 @@ func TestASyncIsNotGivenAnOldListByTheFolderForCopies(t *testing.T) {
 	page := s.keepers[0].peer.Handler()
 	s.awaitRcloneList(page, folder, "flat")
 	knownbug.Open(t, "A sync from the folder for copies deletes later files from the mirror while the keepers that have them are off.", s.syncDeletesFrame(page, folder))
-}
-
-func TestWgetMendsItsShortFileAfterThePeerHasRestarted(t *testing.T) {
-	s := newSwarm(t, 3)
-	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
-	s.origin.stop()
-	keeper := s.keepers[0]
-	s.await("the file is served", func() bool { return s.askAsWget(keeper.peer.Handler(), "Range", "") == http.StatusOK })
-	s.askAsWget(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithCancel(r.Context())
-		keeper.peer.Handler().ServeHTTP(hangsUp{w, cancel}, r.WithContext(ctx))
-	}), "Range", "")
-	brokeOff := time.Now().UTC().Format(http.TimeFormat)
-	keeper.stop()
-	keeper.start()
-	page := keeper.peer.Handler()
-	s.await("the file is served again", func() bool { return s.request(page, "/archive/files/"+frame).Code == http.StatusOK })
-	var seen error
-	if status := s.askAsWget(page, "If-Modified-Since", brokeOff); status == http.StatusServiceUnavailable {
-		seen = errors.New("wget is refused the file that others get")
-	} else if status != http.StatusOK {
-		t.Fatalf("wget gets %d", status)
-	}
-	knownbug.Open(t, "While the list is not current, wget cannot mend a file that it left short before the peer restarted.", seen)
 }
 
 func TestTwoDownloadsAtOneAddressAreToldApart(t *testing.T) {

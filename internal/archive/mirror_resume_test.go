@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/station"
+	"umbra/internal/net/identity"
 )
 
 // askAsWget returns the status of a download of the frame with one more header.
@@ -95,6 +96,13 @@ func (h hangsUp) Write([]byte) (int, error) {
 	return 0, context.Canceled
 }
 
+func breakingOff(page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		page.ServeHTTP(hangsUp{w, cancel}, r.WithContext(ctx))
+	})
+}
+
 func TestWgetMendsItsOwnShortFileFromAListThatIsNotCurrent(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
@@ -104,10 +112,7 @@ func TestWgetMendsItsOwnShortFileFromAListThatIsNotCurrent(t *testing.T) {
 	if status := s.askAsWget(page, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat)); status != http.StatusServiceUnavailable {
 		t.Errorf("after a whole download, a later file gives %d", status)
 	}
-	s.askAsWget(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithCancel(r.Context())
-		page.ServeHTTP(hangsUp{w, cancel}, r.WithContext(ctx))
-	}), "Range", "")
+	s.askAsWget(breakingOff(page), "Range", "")
 	for later, want := range map[time.Duration]int{0: http.StatusOK, time.Hour: http.StatusServiceUnavailable} {
 		if status := s.askAsWget(page, "If-Modified-Since", time.Now().Add(later).UTC().Format(http.TimeFormat)); status != want {
 			t.Errorf("a file from %v after the download gives %d", later, status)
@@ -213,5 +218,39 @@ func TestGetDoesNotAdviseAReplacementThatItWouldRefuse(t *testing.T) {
 		if !strings.Contains(said, "move it away") || strings.Contains(said, "--replace") != (refusal == nil) {
 			t.Errorf("where the check gives %v, get says: %s", refusal, said)
 		}
+	}
+}
+
+func TestWgetMendsItsShortFileAfterThePeerHasRestarted(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.stop()
+	keeper := s.keepers[0]
+	s.await("the file is served", func() bool { return s.askAsWget(keeper.peer.Handler(), "Range", "") == http.StatusOK })
+	var saved client.ServedRecord
+	keeper.peer.Served().Save = func() { saved = keeper.peer.Served().Record() }
+	s.askAsWget(breakingOff(keeper.peer.Handler()), "Range", "")
+	brokeOff := time.Now().UTC().Format(http.TimeFormat)
+	keeper.stop()
+	keeper.start()
+	must(t, keeper.peer.Served().Restore(identity.Key(s.link.Key), saved))
+	page := keeper.peer.Handler()
+	s.await("the file is served again", func() bool { return s.request(page, "/archive/files/"+frame).Code == http.StatusOK })
+	if status := s.askAsWget(page, "If-Modified-Since", brokeOff); status != http.StatusOK {
+		t.Errorf("wget gets %d", status)
+	}
+}
+
+func TestWgetsLookAtAWholeFileIsNoUnfinishedDownload(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	peer, date := s.keepers[0].peer, ""
+	s.await("the file is served", func() bool {
+		date = s.request(peer.Handler(), "/archive/files/"+frame).Header().Get("Last-Modified")
+		return date != ""
+	})
+	s.askAsWget(breakingOff(peer.Handler()), "If-Modified-Since", date)
+	if left := peer.Served().Record().Unfinished; len(left) > 0 {
+		t.Errorf("the peer remembers %v", left)
 	}
 }

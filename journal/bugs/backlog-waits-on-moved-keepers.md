@@ -33,3 +33,11 @@ It plays the schedule without its lying keepers, on one seed after another, unti
 **A wrong guess** was that the origin stops archiving, since seed 1752 archives nothing after second 11. There, two of the four keepers discard what they
 acknowledge, fail audits at 23 s and 30 s, and do not count for a day. Two hosts are left, so it is right that nothing is archived.
 The simulator's check counts the room of those two keepers. It was not changed.
+
+**Four later schedules** left items unarchived after overlapping faults. We played each on 24 seeds, and timed every call of the uploads in one failing run. Neither run stands still, and both have a known cause.
+
+| Schedule | Seeds that fail | Cause |
+| --- | --- | --- |
+| 480033 | 12 | [The origin's upload is full](full-origin-leaves-seconds-waiting.md), at 19.7 of 20 Mbps. Two jobs of `add` there share the rest with the waiting seconds, so one piece takes up to 41 s. |
+| 470179 with a backup | 13 | [The paths are long, and lose 2% of packets](slow-path-holds-add.md). Pieces take up to 14 s, and the station has sent 21.8 of 22.3 MB at the end. |
+| 480144, and 910038 with a backup | 0 | |

@@ -13,3 +13,13 @@
 **Test.** TestRcloneGetsNoPageOfLinksToSyncWithUnlessTheListIsCurrent
 
 **Cost.** `rclone copy --http-url` needs `/archive/copy/` while the list is not current.
+
+**A later attempt at `/archive/copy/`.** rclone deletes nothing after any error. So a proxy in front of a real keeper added a folder that cannot be listed to each list that was not current.
+
+| rclone 1.60, with the origin off | `copy --update` | `sync` |
+| --- | --- | --- |
+| As it is | Exits with 0 | Exits with 0, and deletes the later file |
+| With that folder | Exits with 1 | Exits with 1, and keeps it |
+
+In both rows the two commands sent the same requests, with the same headers and bodies. So any answers that let the documented copy succeed also let a sync delete.
+The folder was not kept: it would make a released command fail at every run, to guard against one that the manual forbids.

@@ -13,3 +13,7 @@
 **Test.** TestWgetMendsItsOwnShortFileFromAListThatIsNotCurrent
 
 **Cost.** Up to 10 MB of memory.
+
+**After a restart.** A viewer or keeper now saves the download's times in `served-*.json` before it sends the first byte, and again each minute. So even a killed peer knows the short file's date.
+It forgets them only once it has sent the last byte. Before, a download that broke off because the holders went counted as whole, and a failed second try replaced the first one's times.
+TestWgetMendsItsShortFileAfterThePeerHasRestarted shows the restart. The cost is one synced write for each file that wget fetches. The last 32 such downloads are kept, and an origin keeps them only in memory.

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"umbra/internal/archive/client"
@@ -23,21 +24,25 @@ func (v *viewer) rememberServed(file string) {
 	if err != nil {
 		v.Log.Warn("how far this peer's lists of the archive went will be learnt anew", "err", err)
 	}
+	var saving sync.Mutex
 	saved := served.Changes()
+	served.Save = func() {
+		saving.Lock()
+		defer saving.Unlock()
+		changes := served.Changes()
+		if changes == saved {
+			return
+		}
+		if err := v.Dir.Save(file, served.Record()); err != nil {
+			v.Health.RaiseFor(unwritable(err), 2*saveServedEvery)
+			return
+		}
+		saved = changes
+	}
 
 	v.Go(func(ctx context.Context) error {
-		for running := true; running; {
+		for running := true; running; served.Save() {
 			running = wait.For(ctx, saveServedEvery)
-			changes := served.Changes()
-			if changes == saved {
-				continue
-			}
-			err := v.Dir.Save(file, served.Record())
-			if err != nil {
-				v.Health.RaiseFor(unwritable(err), 2*saveServedEvery)
-				continue
-			}
-			saved = changes
 		}
 		return nil
 	})

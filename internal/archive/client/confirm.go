@@ -86,6 +86,6 @@ func (r *Remote) onlyChunksBeyond(ctx context.Context, from catalogue.Heads) (ca
 	if err != nil || !reply.Current || !reply.Heads.Ahead(from) {
 		return from, err == nil && reply.Current
 	}
-	page, err := rpc.Search.Call(ctx, r.Endpoint, *origin, rpc.SearchRequest{From: from, Filter: filesAndRecords, Known: r.served().checkpoints.Serials(), Brief: true})
+	page, err := rpc.Search.Call(ctx, r.Endpoint, *origin, rpc.SearchRequest{From: from, Filter: filesAndRecords, Known: r.Memory().checkpoints.Serials(), Brief: true})
 	return page.Reached, err == nil && len(page.Entries) == 0 && !reply.Heads.Ahead(page.Reached)
 }

@@ -120,8 +120,8 @@ func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, e
 			err = cmp.Or(err, doubt)
 		}
 	}
-	s.served().noteCheckpoints(&s.checkpoints)
-	s.served().noteEntries(s.shown)
+	s.Memory().noteCheckpoints(&s.checkpoints)
+	s.Memory().noteEntries(s.shown)
 	coverage, _ := s.evidence().Judge()
 	if err != nil || s.settled(false) { // the second stops before it has read everything
 		coverage.Current, coverage.Closed = false, false
@@ -132,10 +132,10 @@ func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, e
 func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (*search, error) {
 	matcher, err := filter.Matcher()
 	s := &search{
-		Remote: r, filter: filter, matcher: matcher, use: use, floor: r.served().entries(), shown: catalogue.Heads{},
+		Remote: r, filter: filter, matcher: matcher, use: use, floor: r.Memory().entries(), shown: catalogue.Heads{},
 		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, progress: newProgress(), heard: map[rpc.Contact]*placement.Keeper{},
 	}
-	s.checkpoints.Merge(&r.served().checkpoints)
+	s.checkpoints.Merge(&r.Memory().checkpoints)
 	return s, err
 }
 

@@ -8,32 +8,42 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// Served remembers how far a peer's lists have gone, so that it never passes a shorter one for whole. It holds only what
-// the origin has signed: checkpoints, and the places of entries that keepers have shown.
+// Served remembers how far a peer's lists have gone, so that it never passes a shorter one for whole. Of those it holds only what
+// the origin has signed: checkpoints, and the places of entries that keepers have shown. It also remembers unfinished downloads.
 // The zero value is empty, and it is safe for concurrent use.
 type Served struct {
+	// Save, if set before the first use, stores the Record now.
+	Save func()
+
 	checkpoints catalogue.Checkpoints
 	changes     atomic.Uint64
 
-	mu    sync.Mutex
-	heads catalogue.Heads // replaced, and never changed
+	mu         sync.Mutex
+	heads      catalogue.Heads // replaced, and never changed
+	unfinished []Unfinished
 }
 
 // ServedRecord is a Served as it is stored.
 type ServedRecord struct {
 	Checkpoints []catalogue.SignedCheckpoint `json:"checkpoints"`
 	Heads       catalogue.Heads              `json:"heads"`
+	Unfinished  []Unfinished                 `json:"unfinished,omitempty"`
 }
 
 // Changes rises whenever Record has more to give.
 func (s *Served) Changes() uint64 { return s.changes.Load() }
 
 // Record returns what to store.
-func (s *Served) Record() ServedRecord { return ServedRecord{s.checkpoints.Newer(nil), s.entries()} }
+func (s *Served) Record() ServedRecord {
+	return ServedRecord{s.checkpoints.Newer(nil), s.entries(), s.downloads()}
+}
 
 // Restore adds what was stored.
 func (s *Served) Restore(origin identity.Key, record ServedRecord) error {
 	s.noteEntries(record.Heads)
+	s.mu.Lock()
+	s.unfinished = append(s.unfinished, record.Unfinished...)
+	s.mu.Unlock()
 	_, err := s.checkpoints.Add(origin, record.Checkpoints...)
 	return err
 }
@@ -59,8 +69,8 @@ func (s *Served) noteCheckpoints(seen *catalogue.Checkpoints) {
 	}
 }
 
-// served returns r.Served, or else a memory of the Remote's own.
-func (r *Remote) served() *Served {
+// Memory returns r.Served, or else a memory of the Remote's own.
+func (r *Remote) Memory() *Served {
 	if r.Served != nil {
 		return r.Served
 	}

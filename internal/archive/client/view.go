@@ -209,7 +209,7 @@ func (v *View) verify(q catalogue.Query, page catalogue.Page) ([]catalogue.Item,
 	if err = cmp.Or(tooLarge, err); err != nil {
 		return nil, err
 	}
-	v.remote.served().noteEntries(shared(headsOf(page.Entries), v.kept))
+	v.remote.Memory().noteEntries(shared(headsOf(page.Entries), v.kept))
 	items, err := page.Items(entries)
 	folder := catalogue.NormalName(strings.TrimPrefix(q.Folder, "/"))
 	if slices.ContainsFunc(items, func(it catalogue.Item) bool {
