@@ -73,6 +73,8 @@ type mayLag struct{}
 // allowLag is for a request that only fetches a file. That claims nothing about other files, so the origin need not be asked each time.
 func allowLag(ctx context.Context) context.Context { return context.WithValue(ctx, mayLag{}, true) }
 
+func forbidLag(ctx context.Context) context.Context { return context.WithValue(ctx, mayLag{}, false) }
+
 // view may use an earlier search. If that calls itself current, the origin must confirm it again.
 func (s *browser) view(ctx context.Context, archive httpSource) (*client.View, error) {
 	search := func() (*client.View, error) {

@@ -273,11 +273,11 @@ func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive ht
 	has, err := http.ParseTime(r.Header.Get("If-Modified-Since"))
 	served := archive.Remote.Memory()
 	if err == nil && catalogue.Nanos(has) > headOf(item).date && !served.MayHaveLeft(downloadOf(r, item), has) {
-		view, err := s.view(r.Context(), archive)
+		view, err := s.view(forbidLag(r.Context()), archive)
 		if err != nil {
 			return err
 		}
-		if current := view.Coverage.Current && view.StillCurrent(r.Context(), time.Now()); !current && !hadTime(r.Context(), archive, item, has) {
+		if !view.Coverage.Current && !hadTime(r.Context(), archive, item, has) {
 			return fmt.Errorf("your file is later than the one in this list, and %w. If a download of it broke off, delete it", client.ErrNotCurrent)
 		}
 	}

@@ -254,3 +254,13 @@ func TestWgetsLookAtAWholeFileIsNoUnfinishedDownload(t *testing.T) {
 		t.Errorf("the peer remembers %v", left)
 	}
 }
+
+func TestTheOriginsOwnListIsCurrentForWget(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	page := s.origin.origin.Handler()
+	s.awaitRcloneList(page, frameFolder, "frame.fits")
+	if status := s.askAsWget(page, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat)); status != http.StatusOK {
+		t.Errorf("a file with a later date gives %d", status)
+	}
+}

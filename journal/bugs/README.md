@@ -341,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Both origins acted for good after one had moved](origin-moves.md)
 - [A fault at the origin cut away from a healthy telescope](origin-pause-cuts-telescope.md)
 - [A first origin that reached only the backup kept the show](origin-reaches-only-backup.md)
+- [The origin's own page told wget that no origin confirms the list](origin-refuses-wget.md)
 - [An origin that could not look up its own name archived nothing](origin-without-own-name.md)
 - [After a few cuts, two origins cut one stream into different chunks](origins-cut-apart.md)
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](origins-cut-out-of-phase.md)
