@@ -94,3 +94,17 @@ func TestAPartBeginsAtTheKeyframeThatItsFirstSecondNeeds(t *testing.T) {
 		}
 	}
 }
+
+// One origin shows B for a moment, while the other shows the keyframe of A, and then goes on with A.
+func TestAPlayedSecondKeepsTheKeyframeThatItNeeds(t *testing.T) {
+	for _, apart := range []int{2, 3, 8} {
+		first, backup := tapeRun(1, false, "A1 B2"), withKeyframes(tapeRun(2, false, words("A", 2, 10)), 2, apart)
+		first[1].Break, backup[0].Unseen = true, true
+		late := withKeyframes(tapeRun(3, true, "A2"), 2, apart)
+		for name, chunks := range map[string][]Place{"signed at a takeover": slices.Concat(first, backup), "brought late": slices.Concat(first, backup[1:], late)} {
+			if got, displaced := tapeShow(chunks); got+" " != "A1 B2 A2* "+words("A", 3, 10) || displaced != 0 {
+				t.Errorf("with keyframes %d s apart, and that one %s, the show is %s", apart, name, got)
+			}
+		}
+	}
+}

@@ -29,7 +29,7 @@ func (m *merger) withTapes(show []*second, all []second, everySender bool) []*se
 		show = filled(show, tape, true)
 	}
 	for _, tape := range tapes {
-		show = filled(show, tape, false)
+		show = withLeadIns(filled(show, tape, false), tape)
 		for _, s := range tape {
 			if !s.inShow {
 				m.leaveOut(s, Displaced)
@@ -109,6 +109,28 @@ func filled(show, tape []*second, onlyOnward bool) (full []*second) {
 		}
 	}
 	return append(full, show...)
+}
+
+// withLeadIns adds the seconds of a tape that its live ones in the show cannot be decoded without, though another source was on air then.
+func withLeadIns(show, tape []*second) []*second {
+	from := len(tape) // the first second that the next one needs, and that may be lacking
+	for i, s := range tape {
+		if s.Keyframe {
+			from = i
+		} else if i > 0 && !s.continuesTape(tape[i-1]) {
+			from = len(tape)
+		}
+		if !s.inShow || s.run.late {
+			continue
+		}
+		for j := i - 1; j >= from; j-- {
+			if !tape[j].inShow {
+				tape[j].inShow, show = true, slices.Insert(show, slices.Index(show, tape[j+1]), tape[j])
+			}
+		}
+		from = max(from, i)
+	}
+	return show
 }
 
 // comesAfter reports whether a second that is to be added belongs after next, which follows the chunks in before. The dates decide,
