@@ -54,6 +54,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender in reserve exited with 1 when all sources stopped with no end](reserve-outlasts-all-sources.md)
 - [A sender's unwanted seconds filled a drive that others use](unwanted-seconds-fill-the-drive.md)
 - [The Archive card said "Nothing is at risk" while played seconds were on one disk](safe-while-seconds-are-set-aside.md)
+- [A restored origin took the last second before each end out of the replay](restore-hides-last-second.md)
+- [The replay left out seconds that viewers had played after a stall](caught-up-seconds-left-out.md)
+- [The replay dropped played seconds whose keyframe another telescope had displaced](played-seconds-lack-their-keyframe.md)
 - [A break was archived if the origin's clock was set during a sender's drop](clock-set-during-a-drop.md)
 - [After a clock was set back, telescopes that were never chosen were archived](clock-set-back-wants-all-telescopes.md)
 - [An export began after the time that --from gave](export-from-within-a-chunk.md)

@@ -20,7 +20,7 @@ func withoutOffAir(items []catalogue.Item, decided offair.Stretches, reports []o
 		return items, doubts
 	}
 	chunks := chunksAmong(items)
-	ends := knownEnds{decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks)}
+	ends := knownEnds{decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
 	var before chain.Place
 	items = slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
@@ -48,6 +48,20 @@ type knownEnds struct {
 	byClock map[string]offair.Stretches
 	loose   []looseEnd
 	clocks  chain.Clocks
+	stopped map[offair.Report]bool
+}
+
+// stoppedAtEnd picks the reports that name all of an earlier process's numbers, though it began no chunk during the stretch.
+// That process may well have known of the end. The report's author cannot tell, since its disk may be an older copy.
+func stoppedAtEnd(chunks []catalogue.Item, reports []offair.Report) map[offair.Report]bool {
+	stopped := map[offair.Report]bool{}
+	for _, r := range reports {
+		stopped[r] = chunk.PlaceOf(r.Last) == chunk.Places-1 && !slices.ContainsFunc(chunks, func(it catalogue.Item) bool {
+			at := it.Place()
+			return at.Time >= r.From && r.Has(at.Clock(), at.Moment)
+		})
+	}
+	return stopped
 }
 
 // judge puts a chunk on the clock of each stretch that its origin may not have judged it by, and returns the highest verdict.
@@ -78,6 +92,8 @@ func (e *knownEnds) judgeByReport(at chain.Place, length time.Duration, r offair
 	switch loose := r.IsUntold() || r.Assumed; {
 	case loose && chunk.SameOrigin(at.Seq, r.Last): // an origin that is told of the end drops the chunk in which it falls
 		return judgeUnaware(at, length, r.End, e.clocks)
+	case !loose && named && e.stopped[r] && at.Time < r.From:
+		return r.Judge(offair.At(at.Time, spanOf(at, length)))
 	case !loose && named:
 		return offair.OffAir
 	}

@@ -84,6 +84,32 @@ func TestListsLeaveOutWhatAnOriginThatNeverHearsHasShownOffAir(t *testing.T) {
 	}
 }
 
+// An origin that starts on an older copy of its folder takes its own end for news, and names every number that it had reserved.
+func TestListsKeepTheLastSecondBeforeAnEndThatARestoredOriginHadMadeItself(t *testing.T) {
+	ended := decision.Set{}.WithEndOn(9, showSecond(21)+5e8, true)
+	restored := ended.WithMissed(showSecond(30), ended.OffAir()[0], ended.OffAir()[0], chunk.Number(1, chunk.Places-1))
+	for name, c := range map[string]struct {
+		pictures []uint8
+		listed   int
+	}{
+		"it was over by then":          {[]uint8{30, 10}, 2},
+		"it came whole":                {[]uint8{1, 1}, 2},
+		"it has pictures from off air": {[]uint8{30, 30}, 1},
+		"its origin went on signing":   {[]uint8{1, 1, 1}, 1},
+	} {
+		var watched signedEntries
+		for i, count := range c.pictures {
+			e := chunkDeposit(9, chunk.Number(1, uint32(20+i)), uint64(20+i))
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{}.Link(), Pictures: media.Pictures{Count: count}}
+			watched = append(watched, e)
+		}
+		got, err := listOffAir(t, watched, restored, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got) != c.listed {
+			t.Errorf("if %s, it lists %v (%v)", name, got, err)
+		}
+	}
+}
+
 func TestListsLeaveOutTheChunkInWhichAnEndFellAtAnOriginThatWasNotTold(t *testing.T) {
 	ended := decision.Set{}.WithEndOn(9, showSecond(21)+5e8, true)
 	untold := func(epoch uint32) decision.Set {

@@ -43,6 +43,8 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 	}{
 		"a cut-off origin signs more than the backup": {[]stretch{{7, 1, 1, 0, "abcDEFGHIJ"}, {7, 2, 3, 2, "Cdwxy"}}, "abcdwxyhij", "unaired efg"},
 		"both sides of a split have viewers":          {[]stretch{{7, 1, 1, 0, "abcdefg"}, {7, 2, 3, 2, "cdwxyz"}}, "abcdefgwxyz", "fork efg"},
+		"one side's viewers stall, and catch up":      {[]stretch{{7, 1, 1, 0, "abcdefghi"}, {7, 2, 3, 2, "cdvWXYz"}}, "abcdefghivwxyz", "fork efghi"},
+		"they stall for too long to get it all":       {[]stretch{{7, 1, 1, 0, "abcdefghijklmn"}, {7, 2, 3, 2, "cdqRSTUVWXYz"}}, "abcdeqfghijklmnstuvwxyz", "unaired r fork e fork ghijklmn"},
 		"the audience moves over late":                {[]stretch{{7, 1, 1, 0, "abcdefgHIJKL"}, {7, 2, 3, 2, "CQRSTuvwxyz"}}, "abcdefguvwxyz", "unaired qrst unaired hijkl"},
 		"the backup dies, and the other has more":     {[]stretch{{7, 1, 1, 0, "abCDEFG"}, {7, 2, 3, 2, "cd"}, {7, 3, 900, 7, "hi"}}, "abcdefghi", ""},
 		"the backup archives a picture nobody saw":    {[]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 2, 1, "BXDEFgh"}}, "abcdefgh", "unaired x"},
