@@ -175,4 +175,4 @@ Until a loop has come round once, an encoder that started later looks like a lat
 ## What stays unknown
 
 - If two origins cut one stream at different pictures, `/played` and a gateway leave out the chunk that overlaps, since both pass on whole signed chunks. A trimmed segment would follow a signed break with no keyframe, so players would skip it anyway. Each second of a title card can look like such an overlap: with a keyframe every 10 frames, `/played` had only gaps after a takeover. So a chunk that repeats its own first picture is kept, and the leaving out stops after as many pictures as the last chunk had.
-- If such runs share no cut, and their dates differ by over three chunks or their chunks cannot be fetched, the replay keeps both as a fork.
+- If such runs share no cut, and their dates differ by over 8 s or their chunks cannot be fetched, the replay keeps both as a fork.

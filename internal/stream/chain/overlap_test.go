@@ -77,14 +77,18 @@ func TestRunsThatShareNoCutGiveEachPictureOnce(t *testing.T) {
 }
 
 func TestAForkOfOtherPicturesIsKeptAfterAFewAreRead(t *testing.T) {
-	places := append(cutAt(1, false, 0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110), cutAt(2, false, 44, 54, 64, 74, 84, 94, 104, 114)...)
+	var first, backup []int
+	for edge := 0; edge <= 400; edge += 10 {
+		first, backup = append(first, edge), append(backup, edge+144)
+	}
+	places := append(cutAt(1, false, first...), cutAt(2, false, backup...)...)
 	read := map[uint64]bool{}
 	show, notes := ShowWith(places, func(p Place) []uint32 {
 		read[p.Seq] = true
 		p.Opening += uint16(1000 * chunk.EpochOf(p.Seq))
 		return readCut(p)
 	})
-	if len(show) != len(places) || len(notes) != 1 || notes[0].Kind != Fork || len(read) > 11 {
+	if len(show) != len(places) || len(notes) != 1 || notes[0].Kind != Fork || len(read) > 26 {
 		t.Errorf("the show has %d chunks of %d, with %v, and %d were read", len(show), len(places), notes, len(read))
 	}
 }
@@ -131,9 +135,13 @@ func TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared(t *test
 	for name, c := range map[string]struct {
 		later time.Duration
 		read  Reader
+		open  bool
 	}{
-		"dated far apart": {6 * time.Second, readCut},
-		"out of reach":    {0, func(Place) []uint32 { return nil }},
+		"dated 4 s apart": {4 * time.Second, readCut, false},
+		"dated 6 s apart": {6 * time.Second, readCut, false},
+		"dated 7 s apart": {-7 * time.Second, readCut, false},
+		"dated far apart": {time.Minute, readCut, true},
+		"out of reach":    {0, func(Place) []uint32 { return nil }, true},
 	} {
 		places := cutAt(1, false, 0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110)
 		for _, p := range cutAt(2, false, 15, 25, 35, 45, 55, 65, 75, 85, 95, 105, 115) {
@@ -152,6 +160,10 @@ func TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared(t *test
 		if len(pictures) > 115+10 { // a player trims the one chunk in which the runs overlap
 			seen = fmt.Errorf("%s: the show has %d pictures for 115, with %v", name, len(pictures), notes)
 		}
-		knownbug.Open(t, "If two origins cut one stream at different pictures, and their dates differ by over three chunks or those chunks cannot be fetched, the replay has those seconds twice.", seen)
+		if c.open {
+			knownbug.Open(t, "If two origins cut one stream at different pictures, and their dates differ by over 8 s or those chunks cannot be fetched, the replay has those seconds twice.", seen)
+		} else if seen != nil {
+			t.Error(seen)
+		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 // A Reader returns a chunk's media.EachPicture, or nil if it cannot get that chunk.
 type Reader func(Place) []uint32
 
-// searched is the chunks in which a picture is looked for, counted from the one with its date. One origin's feed may be the later.
-var searched = []int{0, -1, 1, -2, 2, -3, 3}
+// searched is the chunks in which a picture is looked for, counted from the one with its date. One origin's feed may be up to maxApart later.
+var searched = []int{0, -1, 1, -2, 2, -3, 3, -4, 4, -5, 5, -6, 6, -7, 7, -8, 8}
 
 // A bearing is where another run has a chunk's first picture.
 type bearing struct {
