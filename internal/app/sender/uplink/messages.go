@@ -20,7 +20,7 @@ import (
 )
 
 // Version is that of the messages. Both ends must have the same.
-const Version = 2
+const Version = 3
 
 // Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
 const Playable = 6 * time.Second
