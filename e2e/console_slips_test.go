@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -148,6 +149,32 @@ func TestAnOriginThatWakesHearsTheOtherBeforeItTakesAControl(t *testing.T) {
 		t.Errorf("the console says %q", answer)
 	}
 	waitDecided("2 Mbps New ON Second contact 10:05", first, backup)
+}
+
+func TestACutAndARateThatWaitedAtAFrozenOriginUndoNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	first, backup := startPairWithTelescopes(t)
+	startViewer(t, first.Link).waitState("live")
+	first.waitActing(true)
+	first.signal(syscall.SIGSTOP)
+	backup.waitActing(true)
+	late := []func() int{openCall(first)("cut", `{"name":"west"}`), openCall(first)("rate", `{"rate":"3Mbps","confirm":true}`)}
+	time.Sleep(time.Second) // the operator turns to the other console
+	eventually(t, "the cut", func() bool {
+		code, _ := post(t, backup.HTTP+"/control/cut", backup.Token, strings.NewReader(`{"name":"ship"}`))
+		return code == http.StatusNoContent
+	})
+	backup.control("rate", `{"rate":"4Mbps","confirm":true}`, http.StatusNoContent)
+	first.signal(syscall.SIGCONT)
+	for _, answer := range late {
+		if code := answer(); !slices.Contains([]int{http.StatusPreconditionFailed, http.StatusGone, http.StatusBadRequest}, code) {
+			t.Errorf("a control that has waited gets %d", code)
+		}
+	}
+	for _, origin := range []*node{first, backup} {
+		eventually(t, "the later rate", func() bool { return strings.HasPrefix(origin.decided(), "4 Mbps") })
+		origin.waitOnAir("ship")
+	}
 }
 
 func TestBothConsolesTellOfAConflictAndOfAnEndThatIsNotConfirmed(t *testing.T) {

@@ -10,7 +10,7 @@
 | A later run answers for an earlier one on the same folder, or if it asks about that run's seconds | The first covers a run that was killed with nothing left, and the second a folder that was moved. |
 | A run dates its own words | The origins can then merge their lists without comparing clocks. |
 | A sender is done once its oldest second is from after the end | A camera that runs on always leaves a few seconds without a verdict, so the count alone never reaches zero. That word names the end, so a reopening makes the sender owe again. |
-| An `add` that stops early still owes, until one with all of its paths has finished | At first any exit counted as done, since its user has been told. But nobody watches a laptop shut down. |
+| An `add` that stops early still owes, until one with all of its paths has found its files | At first any exit counted as done, since its user has been told. But nobody watches a laptop shut down. |
 | Checkpoints carry the list, behind their fields | They already reach every keeper, replace each other, and are read before a closing. Records in the catalogue would add two entries for each `add`, for good. The fifth release refuses a thirteenth field, and ignores what follows the twelfth. |
 | The other origin must answer during the closing | Whatever it last said, it may have carried a show since. |
 | A sender that is given up counts as a loss of unknown size | Its last count includes seconds that were archived since, or that the show did not want. |

@@ -12,12 +12,16 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -99,6 +103,13 @@ func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
 	s.origin.wantOwed(archive.Curation{}, `the station of "east" has yet to deliver`)
 	stop()
 	<-ended
+	card := job.Paths[0]
+	must(t, os.Rename(card, card+"-in-a-pocket"))
+	must(t, os.Rename(frames(t, map[string][]byte{"video": noise(999)}), card))
+	must(t, s.addAs(t.Context(), east, job, ignore))
+	s.origin.wantOwed(archive.Curation{}, "had yet to deliver 1 of its files")
+	must(t, os.RemoveAll(card))
+	must(t, os.Rename(card+"-in-a-pocket", card))
 	other := job
 	other.Paths, other.MaxUpload, job.MaxUpload = []string{frames(t, map[string][]byte{"notes": noise(10)})}, 0, 0
 	must(t, s.addAs(t.Context(), east, other, ignore))
@@ -130,6 +141,25 @@ func TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths(t *testing.T) {
 	must(t, add(t.Context(), "2.png", "3.png"))
 	s.origin.wantOwed(archive.Curation{}, `the station of "east"`)
 	must(t, add(t.Context(), "1.png", "2.png", "3.png"))
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+}
+
+func TestAnAddWhoseCardIsPulledOwesItsFiles(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitAdmin(s.origin)
+	east, card := s.authority(), frames(t, map[string][]byte{"video": noise(1000), "zz": noise(1)})
+	job := station.AddJob{Paths: []string{card}, Exclude: []string{"zz"}, Receipt: t.TempDir() + "/receipt"}
+	err := s.addAs(t.Context(), east, job, func(e station.AddEvent) {
+		if e.Event == "skipped" { // at the end of the first scan
+			os.Rename(card, card+"-in-a-pocket")
+		}
+	})
+	if err == nil {
+		t.Fatal("add succeeded")
+	}
+	s.origin.wantOwed(archive.Curation{}, "had yet to deliver 1 of its files")
+	job.Paths = []string{card + "-in-a-pocket"}
+	must(t, s.addAs(t.Context(), east, job, ignore))
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
@@ -249,5 +279,25 @@ func TestNoWordFromBeforeAReopeningSettlesADebt(t *testing.T) {
 	backup.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 2, State: rpc.OffAir, End: firstEnd, Left: 20})
 	s.origin.wantOwed(archive.Curation{}, `the sender of "east"`)
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 3, State: rpc.OffAir, End: secondEnd})
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+}
+
+func TestASenderFromBeforeTheUpgradeKeepsTheArchiveOpenUntilItIsHeard(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.keepComputerOn()
+	s.awaitAdmin(s.origin)
+	link := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 5, Number: 1}, chain.TelescopeSum("east"))}.Link()
+	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe, Link: link}, [][]byte{noise(1000)})
+	s.origin.origin.Chunk(c)
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(c.Run, c.Seq))
+	s.origin.stop()
+	os.Remove(filepath.Join(s.origin.cfg.Dir, archive.Folder, "owed")) // the fifth release has none
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "west", Run: 1, State: rpc.Settled})
+	s.origin.wantOwed(archive.Curation{}, "before an upgrade")
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 6, State: rpc.Settled})
+	restartAll(s.origin)
+	s.awaitAdmin(s.origin)
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }

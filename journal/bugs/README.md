@@ -44,6 +44,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)
+- [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
+- [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
+- [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)
 - [A sender's word from before a reopening settled its debt](word-from-before-a-reopening.md)
 - [An origin that had lost its disk closed the archive under a sender](lost-disk-forgets-debts.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A job was known by its paths, and the shell gave the same command one more.
 
-**Fix.** `RECEIPT.unsettled` has the paths of the jobs that have not finished. A job that finishes also answers for each one whose paths it has all been given.
+**Fix.** `RECEIPT.unsettled` has the paths of the jobs that have not finished. A job answers for each one whose paths it has all been given, once it has [found its files](other-card-settles-a-station.md).
 
 **Test.** TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths.
 

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
+	"umbra/internal/stream/chain"
 )
 
 // The file is debtsMagic, then a list of rpc.Debt in CBOR.
@@ -45,10 +46,12 @@ func sameSource(a, b rpc.Debt) bool { return a.Station == b.Station && a.Telesco
 
 // hear takes a word from the run itself. That run answers for the earlier ones on its folder, and for those in takenUp.
 func (d *debts) hear(now time.Duration, word rpc.Debt, takenUp ...uint64) {
+	unasked := unaskedSender(chain.TelescopeSum(word.Telescope))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, old := range d.list {
-		if sameSource(old.Debt, word) && old.Run != word.Run && (word.Folder != 0 && old.Folder == word.Folder || slices.Contains(takenUp, old.Run)) {
+		takesUp := sameSource(old.Debt, word) && old.Run != word.Run && (word.Folder != 0 && old.Folder == word.Folder || slices.Contains(takenUp, old.Run))
+		if takesUp || !word.Station && sameRun(old.Debt, unasked) {
 			d.list[i].State = rpc.Settled
 		}
 	}
@@ -108,11 +111,11 @@ func (d *debts) all() []debt {
 	return slices.Clone(d.list)
 }
 
-// load reads what save wrote. If it cannot, unknownDebtor stands for whoever the file named.
+// load reads what save wrote. If that is damaged, unknownDebtor stands for whoever the file named.
 func (d *debts) load(fsys disk.FS) error {
 	data, err := disk.ReadFile(fsys, debtsFile, maxDebtsBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return err
 	}
 	var words []rpc.Debt
 	if err == nil {
@@ -135,7 +138,7 @@ func (d *debts) save(fsys disk.FS) {
 		one.Serial = 0
 		gist = append(gist, one.Debt)
 	}
-	if now := string(codec.Encode(gist)); len(words) > 0 && now != d.saved && disk.WriteFile(fsys, debtsFile, codec.EncodeFile(debtsMagic, words)) == nil {
+	if now := string(codec.Encode(gist)); now != d.saved && disk.WriteFile(fsys, debtsFile, codec.EncodeFile(debtsMagic, words)) == nil {
 		d.saved = now
 	}
 }

@@ -41,7 +41,7 @@ func (d Debtor) String() string {
 	case d.Kind == OriginKind:
 		who = "the other origin"
 	case d.Kind == StationKind && d.Telescope == "":
-		who = "a sender or a station"
+		who = "a sender or a station from before an upgrade or a fault of the disk"
 	case d.Kind == StationKind:
 		what = fmt.Sprintf("%d of its files", d.Left)
 	case d.Telescope == "":

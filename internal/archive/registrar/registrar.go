@@ -6,7 +6,9 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -120,7 +122,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if err := r.backlog.load(r.FS); err != nil {
 		r.Log.Warn("the chunks that wait at the other origin are not counted until it is heard", "err", err)
 	}
-	if err := r.debts.load(r.FS); err != nil {
+	if err := r.debts.load(r.FS); errors.Is(err, fs.ErrNotExist) {
+		r.awaitEarlierSenders()
+	} else if err != nil {
 		r.Log.Warn("it is unknown which senders and stations had not finished before this start", "err", err)
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0

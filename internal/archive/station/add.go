@@ -179,14 +179,14 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	debt := s.newDebtReport()
 	s.noteScan(s.env.Now())
 	reporter.Go(func() { debt.run(reporting) })
-	err = s.passes(ctx)
+	err = s.passes(ctx, debt)
 	stop()
 	reporter.Wait()
 	defer debt.end(ctx, err != nil && !s.Watch)
 	return s.finish(ctx, err)
 }
 
-func (s *adder) passes(ctx context.Context) error {
+func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 	// A scan can miss what is renamed under it. This one makes sure that a single run has two.
 	files, pause := s.timedScan()
 	s.awaitNew(files)
@@ -205,6 +205,7 @@ func (s *adder) passes(ctx context.Context) error {
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		endLookout()
 		s.stopAwaiting(files, left)
+		debt.takeUp(files)
 		s.noteScan(time.Time{})
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {

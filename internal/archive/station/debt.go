@@ -1,7 +1,9 @@
 package station
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,24 +21,47 @@ type debtReport struct {
 	word      rpc.Debt
 	job       unsettledJob
 	unsettled unsettledFile
+	// earlier are the unsettled jobs whose paths this one has. Each moves to takenUp once a scan has found the files that it had left.
+	earlier []unsettledJob
+	takenUp chan uint64
 }
 
-// newDebtReport lets a later job answer for this one only if it adds all of its paths.
 func (s *adder) newDebtReport() *debtReport {
-	paths := slices.Sorted(slices.Values(s.Paths))
-	job := unsettledJob{machine.PathID(append([]string{s.Receipt}, paths...)...), paths}
-	d := &debtReport{s, rpc.Debt{Telescope: s.Telescope, Run: s.env.Rand().Uint64(), Folder: job.Folder}, job, unsettledFile(s.Receipt + unsettledSuffix)}
-	if s.depositor.ReportDebt != nil {
-		d.unsettled.add(job)
+	d := &debtReport{adder: s, unsettled: unsettledFile(s.Receipt + unsettledSuffix)}
+	for _, path := range s.Paths {
+		d.job.Paths = append(d.job.Paths, machine.PathID(path))
 	}
+	slices.Sort(d.job.Paths)
+	d.earlier = slices.DeleteFunc(d.unsettled.read(), func(other unsettledJob) bool { return !d.job.covers(other) })
+	d.takenUp = make(chan uint64, len(d.earlier))
+	run, samePaths := s.env.Rand().Uint64(), machine.PathID(append([]string{s.Receipt}, slices.Sorted(slices.Values(s.Paths))...)...)
+	d.job.Folder = samePaths
+	if slices.ContainsFunc(d.earlier, func(other unsettledJob) bool { return other.Folder == samePaths }) {
+		d.job.Folder = run // or its first word would settle that job, though the paths may lead to another card now
+	}
+	d.word = rpc.Debt{Telescope: s.Telescope, Run: run, Folder: d.job.Folder}
 	return d
+}
+
+// takeUp is given each scan once its files are awaited.
+func (d *debtReport) takeUp(files []file) {
+	if len(d.earlier) == 0 {
+		return
+	}
+	scan := indexScan(files)
+	for i, job := range d.earlier {
+		if d.earlier[i].Left = slices.DeleteFunc(job.Left, func(f owedFile) bool { return f.isIn(scan) }); len(d.earlier[i].Left) == 0 {
+			d.takenUp <- job.Folder
+		}
+	}
+	d.earlier = slices.DeleteFunc(d.earlier, func(job unsettledJob) bool { return len(job.Left) == 0 })
 }
 
 // run reports until ctx ends.
 func (d *debtReport) run(ctx context.Context) {
 	for task.Sleep(ctx, d.depositor.Pause) {
 		d.mu.Lock()
-		left := len(d.left) + d.unread + len(d.failed)
+		left := len(d.owed()) + d.unread
 		if scanning := !d.scanBegan.IsZero() && d.env.Since(d.scanBegan) >= d.depositor.Pause; scanning || !d.Watch {
 			left = max(1, left) // it may not have found its files yet
 		}
@@ -47,37 +72,64 @@ func (d *debtReport) run(ctx context.Context) {
 
 // end says whether the same command has more to do. cutShort says that the job did not get through its files.
 func (d *debtReport) end(ctx context.Context, cutShort bool) {
-	ctx, left := context.WithoutCancel(ctx), len(d.left)+d.unread
-	if cutShort || d.Watch && left > 0 {
-		d.tell(ctx, rpc.Stopped, max(1, left))
+	state, left := rpc.Settled, len(d.owed())+d.unread
+	if !cutShort && d.unread == 0 && left <= maxOwedFiles && !d.Watch {
+		d.job.Paths = nil // the list has all that is left, so any job that finds those files answers for this one
+	}
+	if cutShort || left > 0 {
+		state, left = rpc.Stopped, max(1, left)
+	}
+	d.tell(context.WithoutCancel(ctx), state, left)
+}
+
+// tell gives the job's own word, and then settles the jobs that it has taken up. An origin that does not hear it goes on waiting.
+func (d *debtReport) tell(ctx context.Context, state rpc.DebtState, left int) {
+	if d.depositor.ReportDebt == nil {
 		return
 	}
-	heard := d.settle(ctx, d.job, left)
-	for _, earlier := range d.unsettled.read() {
-		if heard && d.job.covers(earlier) {
-			heard = d.settle(ctx, earlier, left)
-		}
-	}
-}
-
-// settle answers for all runs of a job, and reports whether the origin has heard that.
-func (d *debtReport) settle(ctx context.Context, job unsettledJob, left int) (heard bool) {
-	d.word.Folder = job.Folder
-	if heard = d.tell(ctx, rpc.Settled, left); heard {
-		d.unsettled.remove(job)
-	}
-	return heard
-}
-
-// tell reports whether the origin has heard it. One that has not goes on waiting for this job.
-func (d *debtReport) tell(ctx context.Context, state rpc.DebtState, left int) bool {
-	if d.depositor.ReportDebt == nil {
-		return false
+	if state != rpc.Settled {
+		d.job.Left = d.owedFiles()
+		d.unsettled.replace(d.job.Folder, d.job)
 	}
 	ctx, cancel := task.WithTimeout(ctx, debtTimeout)
 	defer cancel()
 	d.word.Serial, d.word.State, d.word.Left = d.word.Serial+1, state, int64(left)
-	return d.depositor.ReportDebt(ctx, d.word) == nil
+	for heard := d.send(ctx, d.word); heard && len(d.takenUp) > 0; {
+		folder := <-d.takenUp
+		if heard = d.send(ctx, rpc.Debt{Telescope: d.Telescope, Folder: folder, State: rpc.Settled}); !heard {
+			d.takenUp <- folder
+		}
+	}
+}
+
+func (d *debtReport) send(ctx context.Context, word rpc.Debt) (heard bool) {
+	if heard = d.depositor.ReportDebt(ctx, word) == nil; heard && word.State == rpc.Settled {
+		d.unsettled.replace(word.Folder)
+	}
+	return heard
+}
+
+// owed returns the files that wait, have failed or have gone. Those that a scan refuses are no debt. The caller holds mu, or is the only task.
+func (s *adder) owed() []sighting {
+	files := slices.Collect(maps.Values(s.left))
+	for f := range s.failed {
+		if _, waits := s.left[f]; !waits {
+			files = append(files, sighting{file: f})
+		}
+	}
+	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize })
+}
+
+// owedFiles returns the largest of those.
+func (d *debtReport) owedFiles() (files []owedFile) {
+	d.mu.Lock()
+	waiting := slices.DeleteFunc(d.owed(), d.mayBeTemporary)
+	d.mu.Unlock()
+	slices.SortFunc(waiting, func(a, b sighting) int { return cmp.Or(cmp.Compare(b.size, a.size), cmp.Compare(b.path, a.path)) })
+	for _, w := range waiting[:min(len(waiting), maxOwedFiles)] {
+		files = append(files, owedFileOf(w))
+	}
+	return files
 }
 
 // noteScan takes the time at which a look for new files began, or zero once it has ended.

@@ -68,9 +68,12 @@ func (s *adder) follow(earlier, now sighting) {
 	}
 }
 
+// mayBeTemporary is true of a file so new that its capture program may yet remove it.
+func (s *adder) mayBeTemporary(w sighting) bool { return s.Watch && s.env.Since(w.first) < watchQuiet }
+
 // noteGone reports a file that will never be archived, unless a pass has dealt with it meanwhile.
 func (s *adder) noteGone(w sighting, why error) {
-	temporary := s.Watch && s.env.Since(w.first) < watchQuiet // as capture programs make them
+	temporary := s.mayBeTemporary(w)
 	s.mu.Lock()
 	_, waits := s.left[w.file]
 	if delete(s.left, w.file); waits && !temporary {
@@ -145,8 +148,8 @@ func (s *adder) lookOnceMore(ctx context.Context) {
 	left := map[file]sighting{}
 	for _, f := range files {
 		v, read := s.read[f]
-		if _, was := s.left[f]; was || !read || !s.reported[v] && s.troubles[f.source()] != "skipped" {
-			left[f] = sighting{file: f}
+		if w, was := s.left[f]; was || !read || !s.reported[v] && s.troubles[f.source()] != "skipped" {
+			left[f] = sighting{file: f, samples: w.samples}
 		}
 	}
 	s.left, s.unread = left, 0

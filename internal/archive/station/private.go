@@ -20,7 +20,7 @@ var (
 type ownFiles []fs.FileInfo
 
 func (j *AddJob) ownFiles() (own ownFiles) {
-	for _, path := range slices.Concat(j.Private, []string{j.Receipt, j.Receipt + placedSuffix, j.Receipt + hashesSuffix, j.Receipt + unsettledSuffix}) {
+	for _, path := range slices.Concat(j.Private, []string{j.Receipt, j.Receipt + placedSuffix, j.Receipt + hashesSuffix}) {
 		if info, err := os.Stat(path); err == nil {
 			own = append(own, info)
 		}

@@ -33,7 +33,7 @@ func TestAWatchLooksAtItsFoldersWhileItWaitsForTheArchivesList(t *testing.T) {
 		time.AfterFunc(20*time.Second, func() { os.Remove(frame) })
 		ctx, stop := context.WithCancel(t.Context())
 		time.AfterFunc(30*time.Second, stop)
-		if s.finish(ctx, s.passes(ctx)) == nil {
+		if s.finish(ctx, s.passes(ctx, s.newDebtReport())) == nil {
 			t.Error("the watch succeeded, though the frame was never archived")
 		}
 	})

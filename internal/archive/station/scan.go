@@ -90,6 +90,7 @@ func (s *adder) scan() (files []file) {
 				passOver = "failed" // it was asked for by name
 			}
 			switch reason := s.whyLeftOut(found{fileLocation{name, at}, filepath.Join(path, below), at == root}, exclusions); {
+			case s.isUnsettledFile(at):
 			case errors.Is(err, fs.ErrNotExist) && (s.Watch || reason != nil): // gone since its folder was read, as a temporary file is
 			case errors.Is(err, fs.ErrNotExist):
 				s.trouble(fileLocation{name, at}, "failed", errMovedInScan)

@@ -1,54 +1,99 @@
 package station
 
 import (
-	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+
+	"umbra/internal/base/codec"
+	"umbra/internal/base/disk"
 )
 
-const unsettledSuffix = ".unsettled"
+// The file lies beside the receipt. It is unsettledMagic, then a list of unsettledJob in CBOR.
+const (
+	unsettledSuffix   = ".unsettled"
+	unsettledMagic    = "UMBJ\x00\x00\x00\x01" // and the format's version
+	maxUnsettledBytes = 64 << 20
+	// maxUnsettled jobs are remembered, which are the latest.
+	maxUnsettled = 64
+	// maxOwedFiles of a job are enough to tell its card from another.
+	maxOwedFiles = 256
+)
 
-// maxUnsettled jobs are remembered, which are the latest.
-const maxUnsettled = 64
-
-// unsettledFile is the path of a list of the jobs for which the origin may still wait. With it, a job that is given more paths,
-// as a shell does for `*.fits` while frames arrive, can answer for an earlier one. Without it, only the same paths can.
+// unsettledFile is the path of a list of the jobs for which the origin may still wait. It shows whether a later job has taken
+// up their work. Without it, the same paths count as the same work.
 type unsettledFile string
 
 type unsettledJob struct {
+	_      struct{} `cbor:",toarray"`
 	Folder uint64   // as in rpc.Debt
-	Paths  []string // sorted
+	Paths  []uint64 // the machine.PathID of each, sorted
+	Left   []owedFile
+}
+
+// owedFile is a sighting as it is stored. Inodes are left out, since a card may be copied.
+type owedFile struct {
+	_          struct{} `cbor:",toarray"`
+	Name, Path []byte   // they need not be UTF-8
+	Size, Time int64
+	Samples    [len(sighting{}.samples)][2]uint32
+}
+
+func owedFileOf(w sighting) owedFile {
+	f := owedFile{Name: []byte(w.name), Path: []byte(w.path), Size: w.size, Time: w.time}
+	for i, s := range w.samples {
+		f.Samples[i] = [2]uint32{s.length, s.sum}
+	}
+	return f
+}
+
+func (f owedFile) isIn(scan scanned) bool {
+	w := sighting{file: file{name: string(f.Name), path: string(f.Path), size: f.Size, time: f.Time}}
+	for i, s := range f.Samples {
+		w.samples[i] = sample{s[0], s[1]}
+	}
+	now, found := scan.find(w)
+	return found && (w.hasSamples() || now.size >= f.Size && now.time >= f.Time)
 }
 
 // covers reports whether j has all the paths of another job.
 func (j unsettledJob) covers(other unsettledJob) bool {
-	return !slices.ContainsFunc(other.Paths, func(path string) bool {
+	return !slices.ContainsFunc(other.Paths, func(path uint64) bool {
 		_, found := slices.BinarySearch(j.Paths, path)
 		return !found
 	})
 }
 
+// isUnsettledFile goes by the name, since each write makes a new file.
+func (j *AddJob) isUnsettledFile(path string) bool {
+	return strings.TrimSuffix(filepath.Base(path), disk.TempSuffix) == filepath.Base(j.Receipt)+unsettledSuffix
+}
+
+func (f unsettledFile) place() (folder disk.Dir, name string) {
+	return disk.Dir(filepath.Dir(string(f))), filepath.Base(string(f))
+}
+
 func (f unsettledFile) read() (jobs []unsettledJob) {
-	data, err := os.ReadFile(string(f))
-	if err != nil || json.Unmarshal(data, &jobs) != nil {
+	folder, name := f.place()
+	data, err := disk.ReadFile(folder, name, maxUnsettledBytes)
+	if err != nil || codec.DecodeFile(data, unsettledMagic, &jobs) != nil {
 		return nil
 	}
 	return jobs
 }
 
-func (f unsettledFile) add(job unsettledJob) { f.write(append(f.without(job), job)) }
-
-func (f unsettledFile) remove(job unsettledJob) { f.write(f.without(job)) }
-
-func (f unsettledFile) without(job unsettledJob) []unsettledJob {
-	return slices.DeleteFunc(f.read(), func(other unsettledJob) bool { return other.Folder == job.Folder })
-}
-
-func (f unsettledFile) write(jobs []unsettledJob) {
+// replace puts a job, or none, in place of the one with that Folder.
+func (f unsettledFile) replace(folder uint64, job ...unsettledJob) {
+	before := f.read()
+	jobs := slices.Concat(before, job)
+	if i := slices.IndexFunc(before, func(other unsettledJob) bool { return other.Folder == folder }); i >= 0 {
+		jobs = slices.Concat(before[:i], job, before[i+1:])
+	}
 	if len(jobs) == 0 {
 		os.Remove(string(f))
-		return
+	} else if !slices.Equal(codec.Encode(jobs), codec.Encode(before)) {
+		dir, name := f.place()
+		disk.WriteFile(dir, name, codec.EncodeFile(unsettledMagic, jobs[max(0, len(jobs)-maxUnsettled):]))
 	}
-	data, _ := json.Marshal(jobs[max(0, len(jobs)-maxUnsettled):])
-	os.WriteFile(string(f), data, 0o666)
 }
