@@ -3,13 +3,12 @@
 package e2e
 
 import (
-	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"umbra/internal/app/recap"
-	"umbra/lab/knownbug"
 )
 
 func TestTheSilenceOfADirectEncoderThatWasCutOffIsDark(t *testing.T) {
@@ -28,9 +27,32 @@ func TestTheSilenceOfADirectEncoderThatWasCutOffIsDark(t *testing.T) {
 	back := time.Now().Unix()
 	r := origin.waitReport("the time after the cut", func(r recap.Report) bool { return r.To > back })
 
-	var seen error
 	if told := r.DarkS + r.UnknownS - before.DarkS - before.UnknownS; told < cutS*3/4 {
-		seen = fmt.Errorf("of %d s with no picture, %d s are dark or unknown: %+v", cutS, told, r.Incidents)
+		t.Errorf("of %d s with no picture, %d s are dark or unknown: %+v", cutS, told, r.Incidents)
 	}
-	knownbug.Open(t, "If the line of an encoder that sends straight to the origin fails, the report calls the time off air and not dark.", seen)
+}
+
+func TestABlackoutStaysDarkAcrossARestartOfTheOrigin(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	encoder := publishClock(t, origin.RTMPURL)
+	defer encoder.kill()
+	startViewer(t, origin.Link)
+	origin.waitReport("the viewer", func(r recap.Report) bool { return r.Peak.Full == 1 })
+	encoder.signal(syscall.SIGSTOP)
+	origin.waitReport("the blackout", func(r recap.Report) bool {
+		return slices.ContainsFunc(r.Incidents, func(in recap.Incident) bool { return slices.Contains(in.Warnings, "encoder-cut-off") })
+	})
+	origin.stop()
+	origin = origin.startAgain()
+	eventually(t, "the console to call most seconds dark", func() bool {
+		var status struct {
+			Origin struct {
+				DarkShare float64 `json:"dark_share"`
+				OwedS     int     `json:"owed_s"`
+			}
+		}
+		origin.getJSON("/status", &status)
+		return status.Origin.OwedS >= 3 && status.Origin.DarkShare > 0.5
+	})
 }

@@ -176,3 +176,17 @@ func TestAnOldCopyAmongNewKeepersArchivesNoShowAfterTheClosing(t *testing.T) {
 	}
 	knownbug.Open(t, "An old copy of a closed archive's origin still archives a show among only new keepers, and the closed list lacks that show.", seen)
 }
+
+func TestAfterARebootCloseAsksForTheOperatorsWordAtOnce(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	s.origin.stop()
+	s.origin.cfg.TempDir = t.TempDir()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.await("it refuses sooner than it would give silent keepers up", func() bool {
+		asked := time.Now()
+		err := s.closeArchive()
+		return err != nil && strings.Contains(err.Error(), "vouch") && time.Since(asked) < 19*tick
+	})
+}

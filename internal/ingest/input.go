@@ -37,6 +37,7 @@ type input struct {
 
 	sending atomic.Bool // it has an encoder whose pictures come in time
 	removed atomic.Bool
+	silent  atomic.Bool // see Ingest.FellSilent
 	recent  recentShots
 	pulse   pulse
 
@@ -75,6 +76,7 @@ func (noSink) BreakOff()        {}
 func (in *input) take(s shot) (overlap int) {
 	overlap = in.cutter.picture(s)
 	in.sending.Store(true)
+	in.silent.Store(false)
 	in.switcher.picture(in, s)
 	return overlap
 }
@@ -170,6 +172,7 @@ func (in *input) stalled(s *session) {
 	}
 	if !expected {
 		in.meter.stalled()
+		in.silent.Store(s.source.hasOwnLine())
 		return
 	}
 	if overdue {
@@ -196,6 +199,7 @@ func (in *input) finish(s *session, err error) error {
 	followed, wasCurrent := in.leaveLine(s), in.current == s
 	if wasCurrent {
 		in.detach()
+		in.silent.Store(s.source.hasOwnLine() && isSilence(err))
 	}
 	s.countLosses(err)
 	if s.replaced {

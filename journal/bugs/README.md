@@ -45,6 +45,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
+- [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)
@@ -332,6 +333,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](old-key-brings-back-secrets.md)
 - [`get` with an old list gave a name back to an older version](old-list-swaps-versions.md)
 - [A server with a replaced pass stayed the operator's at the other origin](old-pass-stays-own.md)
+- [A server that the link names was a volunteer's for a moment after a start](named-server-listed-as-a-volunteers.md)
 - [A leaked token survived on the backup origin](old-secrets-file-beats-new-key.md)
 - [Two keepers of one home counted as two hosts](one-home-in-two-families.md)
 - [One host could use up the origin's answers to newcomers](one-host-uses-up-answers.md)
@@ -572,6 +574,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A blackout of any length counted as 8 s](blackout-counted-as-8-s.md)
 - [The keys of the report's `peak` no longer added up to the audience](peak-counts-people-twice.md)
 - [A sender's failed line counted as a pause of the show](cut-sender-was-a-pause.md)
+- [A direct encoder's failed line counted as a pause, and a restart ended a blackout](cut-encoder-was-a-pause.md)
 - [The report took an outage of the origin's line for an empty audience](outage-reported-as-no-audience.md)
 - [`umbra plan` gave advice that did not hold](plan-promised-everybody-a-picture.md)
 - [A reopening counted as a dark second](reopening-counted-as-a-loss.md)
@@ -581,6 +584,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that was replaced within 7 s was listed twice](quick-replacement-listed-twice.md)
 - [A server that took over 7 s to restart raised no warning](slow-restart-unreported.md)
 - [A rehearsal's viewers were counted in the show](rehearsals-viewers-counted.md)
+- [A backup took a rehearsal's viewers as witnesses](rehearsals-viewers-are-witnesses.md)
 - [A restored origin took a leaked stream key through a tunnel](tunnel-lets-old-secrets-in.md)
 - [A restored origin's usual `--reopen` undid the end if its keepers were off](usual-reopen-flag-outlasts-its-minute.md)
 - [The console's queue was far too short when the link's servers failed](queue-lacked-last-seconds-of-each-wait.md)

@@ -29,7 +29,8 @@ type DoorConfig struct {
 	List      *List
 	Pass      func() Pass
 	// Named reports whether the operator has put an address into the link, which vouches for a server as the pass does.
-	Named func(netip.AddrPort) bool
+	// That is not known until the link's names have been looked up.
+	Named func(netip.AddrPort) (named, known bool)
 	Send  func(datagram.Path, []byte)
 }
 
@@ -99,16 +100,18 @@ func (d *Door) Receive(in datagram.Datagram) {
 	atItsAddress := shown.equal(fresh) || shown.equal(d.cookie(now.Add(-cookieStep), in.Remote))
 	proved, proof := proofIn(in.Data)
 	hasPass := proof.equal(d.pass.mac(proved))
-	from := sender{addr: in.Remote, own: hasPass || atItsAddress && d.cfg.Named(in.Remote), wrongPass: !hasPass && proof != mac{}}
+	named, known := d.cfg.Named(in.Remote)
+	from := sender{addr: in.Remote, own: hasPass || atItsAddress && named, wrongPass: !hasPass && proof != mac{}}
 	line := &d.others
 	if from.own {
 		line = &d.own
 	}
 	var answers bool
 	switch {
+	case atItsAddress && !hasPass && !known: // it checks in again
 	case atItsAddress:
 		answers = (from.own || d.hosts.Admits(now, networkOf(in.Remote).Addr())) && line.join(now, in.Data, from)
-	case !hasPass && d.cfg.Named(in.Remote):
+	case !hasPass && named:
 		answers = d.namedGreetings.Allow(now)
 	default:
 		answers = line.greetings.Allow(now)

@@ -41,6 +41,8 @@ type world struct {
 	room    *Room
 	running []*server
 	answers []datagram.Datagram
+	// lookingUp says that the origin does not know the link's addresses yet.
+	lookingUp bool
 }
 
 type server struct {
@@ -61,7 +63,7 @@ func inWorld(t *testing.T, test func(*world)) {
 func (w *world) startOrigin() {
 	w.list, w.watch = NewList(), Watch{Health: health.NewSet(slog.New(slog.DiscardHandler))}
 	w.door = NewDoor(DoorConfig{
-		Broadcast: broadcast, List: w.list, Pass: func() Pass { return pass }, Named: func(a netip.AddrPort) bool { return a == namedAddr },
+		Broadcast: broadcast, List: w.list, Pass: func() Pass { return pass }, Named: func(a netip.AddrPort) (bool, bool) { return a == namedAddr && !w.lookingUp, !w.lookingUp },
 		Send: func(to datagram.Path, data []byte) {
 			w.answers = append(w.answers, datagram.Datagram{Path: to, Data: data})
 		},
@@ -196,6 +198,19 @@ func TestOneServerStandsInForOnlyOneOfItsName(t *testing.T) {
 		w.list.recall(saved) // from a slow disk
 		w.run(1)
 		w.wantWarnings("gone: 1 of 4")
+	})
+}
+
+func TestANamedServerIsNoVolunteersWhileItsNameIsLookedUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lookingUp = true
+		w.start("a", "198.51.100.1:7400", pass)
+		w.start("named", namedAddr.String(), Pass{})
+		w.run(3)
+		w.wantList("own a up")
+		w.lookingUp = false
+		w.run(1)
+		w.wantList("own a up, own named up")
 	})
 }
 

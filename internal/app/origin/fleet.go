@@ -20,10 +20,15 @@ type servers struct {
 	list  *fleet.List
 	watch fleet.Watch
 	room  atomic.Pointer[fleet.Room]       // as of the last look
-	named atomic.Pointer[[]netip.AddrPort] // the link's entry peers
+	named atomic.Pointer[[]netip.AddrPort] // the link's entry peers, or nil before the first look-up
 }
 
 func (s *servers) status() *fleet.Status { return new(s.list.Status(s.room.Load())) }
+
+func (s *servers) isNamed(addr netip.AddrPort) (named, known bool) {
+	all := s.named.Load()
+	return all != nil && slices.Contains(*all, addr), all != nil
+}
 
 func (o *origin) serverPass() fleet.Pass { return fleet.PassOf(o.Key.Seed, o.secrets.current().Token) }
 
@@ -31,10 +36,8 @@ func (o *origin) serverPass() fleet.Pass { return fleet.PassOf(o.Key.Seed, o.sec
 func (o *origin) listServers() {
 	s := &o.servers
 	s.list, s.watch = fleet.NewList(), fleet.Watch{Health: o.Health}
-	s.named.Store(new([]netip.AddrPort))
 	door := fleet.NewDoor(fleet.DoorConfig{
-		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, Send: o.Socket.Write,
-		Named: func(addr netip.AddrPort) bool { return slices.Contains(*s.named.Load(), addr) },
+		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, Send: o.Socket.Write, Named: s.isNamed,
 	})
 	o.Socket.Divert(socket.Fleet, door.Receive)
 	o.Go(door.Run)
@@ -62,7 +65,7 @@ func (o *origin) lookAtServers(p peer.Status) []fleet.Server {
 
 // followEntries looks the link's entry peers up now and then, since the operator may point a name at another server.
 func (o *origin) followEntries(ctx context.Context) error {
-	for running := len(o.Link.Entries) > 0; running; running = wait.For(ctx, lookUpEvery) {
+	for running := true; running; running = len(o.Link.Entries) > 0 && wait.For(ctx, lookUpEvery) {
 		found, _ := invite.Resolve(ctx, o.Link.Entries)
 		o.servers.named.Store(&found)
 	}

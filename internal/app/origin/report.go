@@ -59,10 +59,14 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 		p := o.Peer.Status()
 		look, acting := lookOf(p, o.Health.List()), !director.StandsBy(p)
 		if acting {
-			cutOff := blackout.look(time.Now(), p.State, o.senders.Senders())
-			o.setSourceCutOff(cutOff)
-			if cutOff && !look.OnAir {
-				look.OnAir, look.Each, look.Warnings = true, recap.Sums{}, append(look.Warnings, senderCutOff)
+			seen := sources{senders: o.senders.Senders(), encoderSilent: o.ingest.FellSilent()}
+			if !blackout.ownView {
+				seen.lastWarnings = recorder.LastWarnings(look.Second - int64(blackoutOutlasts/time.Second))
+			}
+			cause := blackout.look(time.Now(), p.State, seen)
+			o.setSourceCutOff(cause != "")
+			if cause != "" && !look.OnAir {
+				look.OnAir, look.Each, look.Warnings = true, recap.Sums{}, append(look.Warnings, cause)
 			}
 			recorder.Look(look)
 		} else {
@@ -74,9 +78,6 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 	}
 	recorder.Close(second)
 }
-
-// senderCutOff stands among the report's warnings as the cause of a blackout.
-const senderCutOff = "sender-cut-off"
 
 func (o *origin) setSourceCutOff(cutOff bool) {
 	o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {

@@ -1,6 +1,7 @@
 package recap
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -87,6 +88,15 @@ func (r *Recorder) Look(now Look) {
 	}
 	r.extend(then, seconds, sums)
 	r.next, r.counted = r.next+seconds, now.Totals
+}
+
+// LastWarnings returns those of the latest span of any other process, if it lasted until a given second.
+func (r *Recorder) LastWarnings(until int64) (codes []string) {
+	recent := r.book.newest(maxRecords, func(p *page) bool { return p.Run != r.last.Run && p.Span != nil && p.At+p.Span.Seconds >= until })
+	if len(recent) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(recent, func(a, b Record) int { return cmp.Compare(a.At, b.At) }).Span.Warnings
 }
 
 func (l Look) follows(last Look) bool {

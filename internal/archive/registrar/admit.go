@@ -86,6 +86,9 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 // AwaitDecisions returns once the origin is known to have every decision that was made on another disk.
 func (r *Registrar) AwaitDecisions(ctx context.Context) error {
 	return r.awaitKeepers(ctx, errDecisionsUnknown, func() (bool, error) {
+		if r.needsOperator() {
+			return false, errDecisionsUnknown
+		}
 		return r.caughtUpInTerm() && r.knowsEarlierRuns() && r.knowsPartnersDecisions(ctx), nil
 	})
 }

@@ -77,6 +77,15 @@ func (r *Registrar) stopOthers(ctx context.Context, lastOrigin bool) error {
 	return r.awaitCurrent(ctx)
 }
 
+func (r *Registrar) awaitEarlierRuns(ctx context.Context) error {
+	return r.awaitKeepers(ctx, errNotCurrent, func() (bool, error) {
+		if r.needsOperator() {
+			return false, errNotCurrent
+		}
+		return r.knowsEarlierRuns(), nil
+	})
+}
+
 func (r *Registrar) awaitCurrent(ctx context.Context) error {
 	return r.awaitKeepers(ctx, errNotCurrent, func() (bool, error) { return r.confirm(ctx, math.MaxInt64), nil })
 }
@@ -110,7 +119,7 @@ func (r *Registrar) stopAdding(ctx context.Context, how Closing) error {
 	if r.RestartedWithoutKeepers() {
 		return errors.New("the origin was restarted before it had keepers, so it cannot tell whether its disk is an old snapshot: if it is not, run 'umbra archive vouch'")
 	}
-	if err := r.awaitKeepers(ctx, errNotCurrent, func() (bool, error) { return r.knowsEarlierRuns(), nil }); err != nil {
+	if err := r.awaitEarlierRuns(ctx); err != nil {
 		return err
 	}
 	if err := r.checkKeepersAnswer(ctx, how.LastOrigin); err != nil {

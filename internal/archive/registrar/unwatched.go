@@ -50,6 +50,11 @@ func (r *Registrar) AfterBoot() bool { return r.Unwatched() && !r.hasAllNoted() 
 // AfterLongBreak reports whether only the operator can end the origin's doubt, or the other origin if that has none.
 func (r *Registrar) AfterLongBreak() bool { return r.Unwatched() && r.hadLongBreak() }
 
+// needsOperator reports whether it is no use to wait for the origin's doubt to end.
+func (r *Registrar) needsOperator() bool {
+	return r.Unwatched() && !r.memory.atStart().Whole && !r.checkpointer.isPaired()
+}
+
 // hadLongBreak reports whether no known run accounts for some stretch of over MinMemory since an origin was last sure.
 // A run in that stretch may have forgotten the keepers that this disk knows, and called a revocation sure without them.
 // Neither they nor a note can answer for that.

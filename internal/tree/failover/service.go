@@ -243,8 +243,8 @@ func (b *Broadcaster) Witness(local unit.Instant, from netip.AddrPort) {
 }
 
 // WitnessOfSmall is Witness for a viewer of the small picture. It counts only after a long silence, since the origins compare their service by the full picture alone.
-func (b *Broadcaster) WitnessOfSmall(local unit.Instant, from netip.AddrPort) {
-	if b.viewer == nil {
+func (b *Broadcaster) WitnessOfSmall(local unit.Instant, from netip.AddrPort, m *wire.Ask) {
+	if b.viewer == nil || !m.IsFor(b.cfg.Broadcast) {
 		return
 	}
 	now := b.wake(local)

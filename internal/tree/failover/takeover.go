@@ -61,7 +61,7 @@ func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) 
 			b.askForNotes(now, from, h)
 		}
 	}
-	if m.Purpose != wire.ToBeCounted && m.Self.ID != b.partner.last.From {
+	if m.Purpose != wire.ToBeCounted && m.Self.ID != b.partner.last.From && m.IsFor(b.cfg.Broadcast) {
 		if b.hearAsker(now, from, m.Purpose == wire.ToReattach); b.viewer != nil {
 			b.evidence.hear(witness{addr: from, at: now})
 		}

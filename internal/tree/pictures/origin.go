@@ -50,8 +50,8 @@ func (o *Origin) AddSmall(h chunk.Header, data []byte) {
 // Receive implements tree.Node. An origin that stands by has no node in the small tree, but that tree's viewers may be
 // the only ones who can confirm that the other origin is silent.
 func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
-	if _, asks := p.Msg.(*wire.Ask); asks && p.Picture == chunk.Small {
-		o.Full.WitnessOfSmall(now, p.Addr)
+	if m, asks := p.Msg.(*wire.Ask); asks && p.Picture == chunk.Small {
+		o.Full.WitnessOfSmall(now, p.Addr, m)
 	}
 	o.nodes.Receive(now, p)
 }

@@ -11,6 +11,7 @@ const CAUSES = {
   "two-sources": "Two sources were sending at once.",
   "two-origins": "Another origin was running with the same key.",
   "sender-cut-off": "The sender on air had fallen silent.",
+  "encoder-cut-off": "The encoder on air had fallen silent.",
   "encoder-offline": "The encoder had gone.",
   "encoder-refused": "The origin refused the encoder's stream.",
   "encoder-slow": "The encoder sent too slowly.",
