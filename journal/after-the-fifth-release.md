@@ -15,7 +15,7 @@ Outside tests found about 150 bugs at 19e39266. This entry is the account of the
 | Senders | They delete only what is archived, and wait for a drive. | Writing pictures before the first sound lost sound. | Sound after the last picture |
 | Off air | Paused cameras, SRT's latency, editions, and seconds that an origin deleted | Waiting for a slow disk stalls the show. | One function that judges for readers too. Seconds that an origin sets aside stay out of the replay. |
 | Replay and export | All. `export` counts its frames last. | | The replay names what it lacks, and does not fail. |
-| Decisions | All that showed on real programs | Seed 70197 now says "ended" for 43 s, where it was 10 s. | A state for viewers whose origin is unsure of an end |
+| Decisions | All that showed on real programs | Seed 70197 says "ended" for 43 s. [It does so at the release too](off-air.md#what-a-silent-partner-leaves-open). | A state for viewers whose origin is unsure of an end |
 | Secrets | All but one | Refusing a tunnel's old secrets failed five fault tests. | Old secrets after a snapshot with no peer |
 | Figures | Blackouts, outages, reopenings, servers, the plan's advice | | A direct encoder's blackout, and a few viewers' long outage |
 | The package | Port 443 and the limit on connections | | `data` on another disk is only explained. No real systemd was tried. |

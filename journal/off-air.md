@@ -167,3 +167,6 @@ An origin cannot tell a partner that is switched off from one that is cut off. T
 | Tell viewers "unsure" in place of "ended" while the partner is silent | The backup is switched off after every show, so "ended" would never last. Viewers would also need a new state. |
 | Answer an error to an end that the partner has not confirmed | The end is in effect, and a script at the surviving origin must be able to make it. `/status` and the console say that it is unconfirmed instead. |
 | Let a logged reopening outrank viewers who show a later "ended" (schedule 70197) | An origin with no disk sees the same if the show was ended again and no keeper was told. It would then broadcast from off air. |
+
+Schedule 70197 was for a time taken for a regression, from 10 s of "ended" to 43 s. A sweep prints only a run's first violation. At 19e39266 that one lasts 10.00 s, and the third 42.90 s, which is the rest of the run.
+With `--small=false` the first lasts 42.90 s, both there and at 6cb96352.

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
@@ -22,6 +24,7 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
+	"umbra/lab/knownbug"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -300,4 +303,29 @@ func TestASenderFromBeforeTheUpgradeKeepsTheArchiveOpenUntilItIsHeard(t *testing
 	restartAll(s.origin)
 	s.awaitAdmin(s.origin)
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+}
+
+func TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.awaitCheckpointOnKeepers(time.Now().Add(tick))
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Left: 26, State: rpc.Stopped})
+	s.origin.wipe()
+	for _, h := range append(s.keepers, s.origin) {
+		h.start()
+	}
+	s.awaitAdmin(s.origin)
+	var seen error
+	s.await("close succeeds, or refuses because of a sender", func() bool {
+		s.vouch() // at each try, since keepers that bring more undo it
+		err := s.closeArchive()
+		if err == nil {
+			seen = errors.New("the archive was closed while a sender held 26 s of the show")
+		}
+		return err == nil || strings.Contains(err.Error(), "26 s of the show")
+	})
+	knownbug.Open(t, "An origin that has lost its disk forgets senders and stations of which no keeper had heard yet, so `close` does not wait for those that are off.", seen)
 }

@@ -11,3 +11,6 @@
 **Test.** TestASenderKeepsTheArchiveOpenAfterTheOriginHasLostItsDisk, TestANoteHasASettledDebtOnlyWhileAnotherNoteLeavesItOpen and TestANoteSaysThatItLacksSomeDebts.
 
 **Cost.** A checkpoint grows by about 45 bytes for each sender and each running `add`. One that finished just before the disk was lost must be run again, or given up.
+
+**What stays open.** A debt that reached no keeper is lost with the disk, and nothing then tells it from a sender that never connected. Refusing every closing after a lost disk would only make `--give-up` a habit, and count a loss that nobody had.
+TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk is an expected failure.
