@@ -119,8 +119,8 @@ func (o *Origin) Follow(c *chunk.Chunk) { o.feed.Follow(c) }
 // SetAside keeps video for the operator that is neither shown nor archived. It never blocks.
 func (o *Origin) SetAside(data []byte) { o.feed.SetAside(data) }
 
-// Flush writes what has been set aside since Run returned, if the disk takes it.
-func (o *Origin) Flush() { o.feed.Close() }
+// Flush writes what has been set aside since Run returned. It fails if any video is still only in memory.
+func (o *Origin) Flush() error { return o.feed.Close() }
 
 // Played takes the verified header of the newest slice of an earlier run that a viewer has. It never blocks.
 func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }

@@ -213,3 +213,21 @@ func TestAFlippedBitOfAVersionIsReportedAndMended(t *testing.T) {
 	}
 	s.expect(s.freshLink(), "east/night/frame", content)
 }
+
+func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
+	s, fsys := newSwarm(t, 0), fakedisk.New()
+	s.origin.stop()
+	s.origin.cfg.Disk = fsys
+	s.origin.start()
+	origin := s.origin.origin
+	s.await("it has started", func() bool { return origin.Status().Origin.Surveyed })
+	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.ENOSPC}[write] })
+	s.show(1, noise(2000), nil)
+	s.await("it waits", func() bool { return origin.Status().Origin.ChunksWaiting == 1 })
+	s.origin.stop()
+	if origin.Flush() == nil {
+		t.Error("the stop passed for clean")
+	}
+	fsys.SetFault(nil)
+	must(t, origin.Flush())
+}

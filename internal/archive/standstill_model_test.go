@@ -119,7 +119,7 @@ func newRoomModel(t *testing.T, seed uint64) *roomModel {
 	m.key, m.link = cfg.Key, cfg.Link
 	feed := registrar.NewFeed()
 	feed.BootNote = noBootNote{}
-	t.Cleanup(feed.Close)
+	t.Cleanup(func() { feed.Close() })
 	origin, err := registrar.Open(t.Context(), cfg, feed, func(registrar.Archived) {})
 	must(t, err)
 	m.run(cfg, origin.Run)

@@ -88,10 +88,9 @@ func (a *accounts) count() {
 }
 
 // close counts what the stop has cut off. It is called once the encoders and the archive have stopped.
-func (a *accounts) close() {
-	if a.ingest.Lost() > a.lost {
-		a.keep.Flush()
-	}
+// It fails if the disk did not take all of the video.
+func (a *accounts) close() error {
+	unwritten := a.keep.Flush()
 	if a.source.ended() && a.ingest.Lost() > a.lost && a.ingest.Unmeasured() == a.unmeasured {
 		a.unknown.Own++ // video was still waiting, and some of it may have come before the end
 	}
@@ -99,4 +98,5 @@ func (a *accounts) close() {
 	if a.keep.Status().Origin.WriteError == nil {
 		a.record.update(func(s *recordState) { s.Unsettled = false })
 	}
+	return unwritten
 }

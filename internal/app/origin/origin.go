@@ -4,6 +4,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/netip"
@@ -124,9 +125,10 @@ func Run(ctx context.Context, cfg Config) error {
 	o.EachSecond(o.followWallClock)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
 	defer o.record.flush() // the node outlives the tasks
-	defer o.openAccounts().close()
+	accounts := o.openAccounts()
 	urls := o.ingestURLs()
-	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
+	err = o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
+	return errors.Join(err, accounts.close())
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The

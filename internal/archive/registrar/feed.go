@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -83,14 +84,20 @@ func (f *Feed) open(ctx context.Context, base disk.FS) (disk.FS, error) {
 	return s.fs, nil
 }
 
-// Close writes what is still only in memory, if the disk takes it.
-func (f *Feed) Close() {
-	if s := f.spool.Load(); s != nil {
-		for _, c := range f.followed.takeAll() {
-			s.putFollowed(c) // the next run deletes those that are archived
-		}
-		s.fs.Flush()
+// Close writes what is still only in memory. It fails if the disk did not take all of this origin's video.
+func (f *Feed) Close() error {
+	s := f.spool.Load()
+	if s == nil {
+		return nil
 	}
+	for _, c := range f.followed.takeAll() {
+		s.putFollowed(c) // the next run deletes those that are archived
+	}
+	unwritten := s.fs.Drain(spoolDir, maybeOnAirDir)
+	if s.fs.Flush() || unwritten == 0 {
+		return nil
+	}
+	return fmt.Errorf("the disk did not take about %d s of video that are not archived, so they are lost unless a keeper, a sender or the other origin has them: %v", unwritten, s.fs.Trouble())
 }
 
 // Save puts a chunk in the spool before viewers can play it, so that it outlasts
