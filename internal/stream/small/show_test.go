@@ -134,7 +134,7 @@ func fileOf(t *testing.T, made []Chunk) []byte {
 // timesShown decodes a test show, and returns the time that each picture tells.
 func timesShown(t *testing.T, file []byte) (seconds []float64) {
 	const pixels, frameBytes = "2:2", 6
-	for frame := range slices.Chunk(mediatest.FFmpeg(t, file, "-i pipe:0 -map 0:v -vf scale="+pixels+" -fps_mode passthrough -enc_time_base 1:90000 -f rawvideo -"), frameBytes) {
+	for frame := range slices.Chunk(mediatest.FFmpeg(t, file, "-i pipe:0 -map 0:v -vf scale="+pixels+" -vsync passthrough -enc_time_base 1:90000 -f rawvideo -"), frameBytes) {
 		seconds = append(seconds, (float64(frame[0])-20)/brighterPerSecond)
 	}
 	return seconds

@@ -40,7 +40,7 @@ var earlySRTPacket = regexp.MustCompile(`.*(CONFUSED: expected UMSG_HANDSHAKE|PA
 
 // HashOutput is the output options that make ffmpeg print a hash of each decoded picture, neither
 // scaled, dropped nor repeated.
-const HashOutput = "-map 0:v -autoscale 0 -fps_mode passthrough -enc_time_base 1:90000 -f framemd5 -"
+const HashOutput = "-map 0:v -noautoscale -vsync passthrough -enc_time_base 1:90000 -f framemd5 -"
 
 // Pictures decodes a stream in any container, and returns a hash of each picture.
 func Pictures(t testing.TB, stream []byte) []string {
