@@ -46,3 +46,21 @@ func TestTheArchivePageDecodesEveryPictureWhereAnEncoderReconnected(t *testing.T
 		})
 	}
 }
+
+// Firefox would drop B-frames whenever it had to wait for a segment.
+func TestTheArchivePageGivesASlowCamerasBFramesAHeadStart(t *testing.T) {
+	t.Parallel()
+	const seconds = 6
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	clip := filepath.Join(t.TempDir(), "clip.flv")
+	must(t, ffmpeg(t, fmt.Sprintf("-f lavfi -i testsrc=s=160x90:r=1:d=%d -pix_fmt yuv420p -c:v libx264 -bf 2 -x264-params b-adapt=0 %s", seconds, clip)).Run())
+	must(t, ffmpeg(t, "-re -i "+clip+" -c copy -f flv "+origin.RTMPURL).Run())
+	origin.waitReplay(seconds)
+	p := openPrepared(t, origin.HTTP+"/browse", `var waited = false; addEventListener("pause", ({target}) => waited ||= !target.ended, true)`)
+	p.click("#play")
+	eventually(t, "the replay to end", func() bool { return eval[bool](p, `document.querySelector("video").ended`) })
+	if !eval[bool](p, "waited") {
+		t.Error("it began to play with the first segment")
+	}
+}

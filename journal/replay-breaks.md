@@ -22,6 +22,6 @@ Putting every stretch on one timeline, as the live stream has, would need the le
 ## Wrong guesses
 
 Firefox missed some B-frames after each break, and the lengthened picture was blamed. It missed the same without it, and also with no break.
-They were the ones that had been loaded after it began to play. It seems to show all that it has decoded whenever it must wait for a segment. That is a [known issue](../docs/known-issues.md#players-do-not-expect-some-kinds-of-video).
+They were the ones that had been loaded after it began to play. It seems to show all that it has decoded whenever it must wait for a segment. The page now [gives it a head start](bugs/firefox-drops-slow-b-frames.md).
 
 Chromium drops about 20 pictures where 30 a second follow one a second. It drops 7 to 13 in such an exported file, so it is no fault of the join.

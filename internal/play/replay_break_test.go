@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
 )
 
 // slowThenUsual has three pictures at one a second, of which the last is a B-frame, and then another encoder's second.
@@ -46,14 +45,4 @@ func TestAStretchThatEndsWithABFrameLastsUntilItsLastPictureHasBeenShown(t *test
 			t.Errorf("its %s ends %v from there", track, off)
 		}
 	}
-}
-
-// Firefox shows all that it has decoded whenever it has to wait for a segment, and then drops the pictures that belong before those.
-func TestNoSegmentOfAReplayHasAPictureThatIsShownAfterTheNextOnes(t *testing.T) {
-	replay := slowThenUsual(t)
-	var seen error
-	if ahead := media.ShownEnd(replay.fetchSegment(t, "1.m4s?browser=next").Video) - media.ShownEnd(replay.fetchSegment(t, "2.m4s?browser=next").Video); ahead > 0 {
-		seen = fmt.Errorf("one ends %v after the next", ahead.Duration())
-	}
-	knownbug.Open(t, "At one picture a second with B-frames, Firefox can miss a few pictures in the first 20 s of the Archive page's replay.", seen)
 }

@@ -21,6 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
+- [Firefox missed pictures in the replay of a slow camera with B-frames](firefox-drops-slow-b-frames.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
 - [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)

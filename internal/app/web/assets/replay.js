@@ -5,6 +5,7 @@ import { coverageWords, MAY_HAVE_MORE, standingOf } from "./coverage.js";
 import { bufferedEnd } from "./distance.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc } from "./format.js";
+import { HeadStart } from "./head-start.js";
 import { stepOverDropped, stepOverHoles } from "./holes.js";
 import { bridgePauses } from "./pauses.js";
 import { Picture } from "./picture.js";
@@ -44,12 +45,14 @@ const picture = new Picture(video, {
 });
 /** The dates of the segments that the video has been given, in Unix ms. @type {Set<number>} */
 const given = new Set();
+const headStart = new HeadStart(video);
 const bridge = bridgePauses(video);
 const noteGiven = stepOverDropped(video, () => picture.hls?.latestLevelDetails?.fragments ?? []);
 picture.retime = (/** @type {HlsSegment} */ segment, /** @type {Uint8Array} */ bytes, /** @type {number} */ offsetS) => {
   given.add(segment.programDateTime ?? NaN);
   noteGiven(segment);
   bridge(segment, bytes, offsetS);
+  headStart.note(bytes, segment.programDateTime === picture.lastListedMs);
 };
 
 // hls.js begins a stretch where the sound before it ends. So umbra must know which one follows, to end that sound at the right time.
@@ -192,7 +195,7 @@ const playlistAddress = () => `/archive/replay/replay.m3u8${skipped.length ? `?s
 
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
-  const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
+  const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && !headStart.waiting && video.controls && !picture.refused;
   [running, sought, awaitsKeepers, startedMs] = [false, false, false, reachedMs || firstMs];
   watchedFromMs = startedMs;
   given.clear();

@@ -1,0 +1,54 @@
+# What was tried for players' remaining faults
+
+Each figure is from one or two runs on a busy machine. The open faults are among the [known issues](../docs/known-issues.md#players-do-not-expect-some-kinds-of-video).
+
+## A cut away from a long exposure
+
+A camera with no sound sent a picture every 20 s, and an ordinary one replaced it 2 s after a picture. Players of `/live.ts` also had the exposure before in hand.
+A build began the new camera 3 s after that picture, and not at the exposure's end. mpv then showed it after 16 s in place of 33, and VLC after 21 s in place of 38.
+
+That build was not kept. The exposure's silence had been sent, so the sound's timestamps went back by 17 s, and what players and recordings make of that was not measured.
+It is the most promising cure for `/live.ts`. HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-long-exposure) already.
+
+## A change of the sample rate in an exported file
+
+| The file | Chromium |
+| --- | --- |
+| As exported, with a second description of the sound | Stops at the change |
+| With the format stated in each frame | Stops with "Unsupported midstream configuration change" |
+| After `ffmpeg -i show.mp4 -c:v copy -ar 48000 out.mp4` | Plays to the end |
+
+So only encoding the sound again helps. `export` would then need ffmpeg, and would no longer give the archived sound.
+
+## An ordinary camera after a slow one
+
+| The file | Pictures that Chromium dropped |
+| --- | --- |
+| As exported | 8 and 15 of 54 |
+| Packed again by ffmpeg | 7 and 14 |
+| With the last slow picture shortened to 1/30 s | 17 and 17 |
+| Encoded again at 30 pictures a second | 0 and 0 |
+
+The packing is not at fault. Only adding pictures helped, and an export must have exactly the archived ones.
+
+## A gateway's target duration with long exposures
+
+HLS demands that the target never changes, that no segment is longer, and that a new segment comes within 1.5 targets. A camera may turn to exposures of 25 s at any time, and nothing then comes for 25 s.
+So even if exposures were split, only a target of 17 s or more would keep all three rules. Players start three targets from the end, so all would be 51 s behind in every show.
+Only segments that the gateway makes up could avoid that, and gateways could not agree on those.
+
+## Numbers that fall back with no word to the origin
+
+A gateway that starts later has only the origin's low numbers. An older one must either list those too, which stops its own players, or differ. So no rule at the gateways can mend this.
+The word must reach the origin, which today takes it only from those who ask it for a place. Passing it up the tree was not built.
+
+## The page's first download
+
+Two lists name functions that a watching page never calls. Without them the download was 845,070 bytes in place of 782,556, where 800,000 are allowed, so they stay.
+No wrong entry is known. One would cost a reload, which TestThePageStartsWithOnlyWhatWatchingNeeds covers.
+
+## The tests of changes of picture
+
+They once allowed a page to restart its decoder and go back, and left VLC's frames unjudged. They now run beside no other test, with both checks.
+The pages passed 12 runs of 12, and the players 11. In the other, at a load of over 100 on 32 cores, VLC showed a frame whose clock read an hour before the show. Such frames of VLC are now passed over.
+Pictures stood for up to 3.3 s at such loads, so the limit of 500 ms, and those frames, are still judged only with `UMBRA_LARGE_TESTS`.
