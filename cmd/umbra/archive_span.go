@@ -10,7 +10,9 @@ import (
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 // chunkSpan is the part of the show that export is asked for. Both ends are included.
@@ -117,6 +119,36 @@ func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, 
 		}
 	}
 	return catalogue.Order(inside), first, last
+}
+
+// partOf returns the show for the chunks that were cut from the whole. Which telescope gets a time depends on what came before,
+// so the whole show decides that, unless an end of the span is the number of a chunk that it leaves out.
+func (s chunkSpan) partOf(inside, whole []catalogue.Item, opt chain.Options) chain.Part[catalogue.Item] {
+	if len(inside) == len(whole) {
+		return chain.PartOf(whole, opt)
+	}
+	unread := opt
+	unread.Read = nil // senders' seconds are matched by their names
+	notes, yields := chain.PartOf(whole, unread).Notes, map[sent.ID]bool{}
+	for _, it := range whole {
+		if slices.ContainsFunc(notes, func(n chain.Note) bool { return n.Kind == chain.Displaced && n.From <= it.Seq && it.Seq <= n.To }) {
+			yields[it.Place().Sent()] = true
+		}
+	}
+	delete(yields, sent.ID{})
+	var kept, displaced []catalogue.Item
+	named := yields[placeOf(whole, s.first).Sent()] || yields[placeOf(whole, s.last).Sent()]
+	for _, it := range inside {
+		if named || !yields[it.Place().Sent()] {
+			kept = append(kept, it)
+		} else {
+			displaced = append(displaced, it)
+		}
+	}
+	part := chain.PartOf(kept, opt)
+	part.Notes = append(part.Notes, chain.NotesOn(chain.Displaced, displaced)...)
+	part.BeginAtKeyframe(whole)
+	return part
 }
 
 // doubtsAbout returns the doubts that concern an export of the span. The file can have chunks from before the span, since it begins at a keyframe.

@@ -85,6 +85,32 @@ func TestASpanOfTimeBeginsWithTheChunkThatWasOnAir(t *testing.T) {
 	}
 }
 
+// Tape 8 was on air before the origin was down, and both senders brought seconds 2 to 6 late.
+func TestASpanHasTheTelescopeThatTheWholeShowHas(t *testing.T) {
+	of := func(tape uint64, epoch, second uint32) catalogue.Item {
+		it := sentSecond(chunk.Number(epoch, second), second, false)
+		it.Facts.Start = catalogue.Keyframe
+		it.Facts.Link = chain.Record{Late: epoch > 1, Tape: chain.TapeFor(it.Seq, sent.ID{Tape: tape, Number: second}, uint32(tape))}.Link()
+		return it
+	}
+	whole := []catalogue.Item{of(8, 1, 1)}
+	for i, tape := range []uint64{7, 8} {
+		for second := uint32(2); second <= 6; second++ {
+			whole = append(whole, of(tape, uint32(3+2*i), second))
+		}
+	}
+	for span, want := range map[chunkSpan]uint64{
+		{last: math.MaxUint64, from: 4e9, to: 5e9}:                               8,
+		{first: chunk.Number(3, 4), last: chunk.Number(3, 5), to: math.MaxInt64}: 7,
+	} {
+		inside, _, _ := span.cutWithLate(whole)
+		show := span.partOf(inside, whole, chain.Options{Clocks: chain.ClocksOf(whole)}).Show
+		if len(show) != 2 || slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Place().Sent().Tape != want }) {
+			t.Errorf("the span %v does not have two seconds of tape %d", span, want)
+		}
+	}
+}
+
 // sentSecond is a chunk of one sender, which has a keyframe every fourth second.
 func sentSecond(seq uint64, second uint32, late bool) catalogue.Item {
 	file := &catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: int64(second) * int64(time.Second)}

@@ -59,6 +59,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender in reserve exited with 1 when all sources stopped with no end](reserve-outlasts-all-sources.md)
 - [A sender's unwanted seconds filled a drive that others use](unwanted-seconds-fill-the-drive.md)
 - [The Archive card said "Nothing is at risk" while played seconds were on one disk](safe-while-seconds-are-set-aside.md)
+- [An export of a span had another telescope than the whole show](span-picks-another-telescope.md)
 - [The replay had seconds twice if two origins cut differently, and one got the stream 4 to 8 s later](late-feed-with-other-cuts.md)
 - [A restored origin took the last second before each end out of the replay](restore-hides-last-second.md)
 - [The replay left out seconds that viewers had played after a stall](caught-up-seconds-left-out.md)
