@@ -231,3 +231,24 @@ func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
 	fsys.SetFault(nil)
 	must(t, origin.Flush())
 }
+
+func TestVideoThatIsSetAsideWaitsForADiskInTrouble(t *testing.T) {
+	s, fsys := newSwarm(t, 0), fakedisk.New()
+	s.origin.stop()
+	s.origin.cfg.Disk = fsys
+	s.origin.start()
+	origin := s.origin.origin
+	s.await("it has started", func() bool { return origin.Status().Origin.Surveyed })
+	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.ENOSPC}[write] })
+	s.show(1, noise(2000), nil)
+	s.await("the disk is in trouble", func() bool { return origin.Status().Origin.WriteError != nil })
+	for range 3 {
+		origin.SetAside(noise(2000))
+	}
+	s.origin.stop()
+	fsys.SetFault(nil)
+	must(t, origin.Flush())
+	if files, _ := fsys.ReadDir("maybe-on-air"); len(files) != 3 {
+		t.Errorf("the disk has %q", files)
+	}
+}

@@ -11,3 +11,6 @@
 **Test.** TestDrainOutlastsAStallAndCountsWhatAHungDiskLeaves, TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo
 
 **Cost.** A stop on a hung disk takes 20 s more if video waits. On a full disk it now exits with 1.
+
+The first fix was incomplete, as another outside test showed. If the stall had begun before the signal, video was not set aside at all, so nothing was left to count.
+It now waits in up to 256 MiB of memory of its own (TestVideoThatIsSetAsideWaitsForADiskInTrouble).

@@ -93,8 +93,10 @@ func (f *Feed) Close() error {
 	for _, c := range f.followed.takeAll() {
 		s.putFollowed(c) // the next run deletes those that are archived
 	}
-	unwritten := s.fs.Drain(spoolDir, maybeOnAirDir)
-	if s.fs.Flush() || unwritten == 0 {
+	s.fs.Drain(spoolDir, maybeOnAirDir, followedDir) // this makes room
+	unwritten := f.unsigned.retry(s.fs)
+	unwritten += s.fs.Drain(spoolDir, maybeOnAirDir)
+	if s.fs.Flush(); unwritten == 0 {
 		return nil
 	}
 	return fmt.Errorf("the disk did not take about %d s of video that are not archived, so they are lost unless a keeper, a sender or the other origin has them: %v", unwritten, s.fs.Trouble())

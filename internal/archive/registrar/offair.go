@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/upload"
+	"umbra/internal/base/disk/writeback"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
@@ -153,6 +154,9 @@ type unsigned struct {
 	mu           sync.Mutex
 	began        int64 // in Unix nanoseconds
 	count, bytes int64
+	// While the disk is in trouble, the spool needs the memory in front of it. Up to as much again waits here, and the rest is refused.
+	waiting               [][]byte
+	waitingBytes, refused int
 }
 
 // SetAside puts video in maybeOnAirDir that the origin did not sign. It never blocks.
@@ -160,11 +164,34 @@ func (f *Feed) SetAside(data []byte) {
 	s, u := f.spool.Load(), &f.unsigned
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if s == nil || u.bytes >= maxUnsignedBytes || s.fs.Trouble() != nil { // the spool then needs the memory
+	if s == nil || u.bytes >= maxUnsignedBytes {
 		return
 	}
-	u.began, u.count, u.bytes = cmp.Or(u.began, f.env.Wall().UnixNano()), u.count+1, u.bytes+int64(len(data))
-	s.fs.PutWithFolder(maybeOnAirDir+"/"+catalogue.ChunkName(0, uint64(u.began+u.count)), data)
+	if u.waitingBytes+len(data) > writeback.MaxBytes {
+		u.refused++
+	} else {
+		u.began, u.bytes = cmp.Or(u.began, f.env.Wall().UnixNano()), u.bytes+int64(len(data))
+		u.waiting, u.waitingBytes = append(u.waiting, data), u.waitingBytes+len(data)
+	}
+	if s.fs.Trouble() == nil {
+		u.handOver(s.fs)
+	}
+}
+
+// handOver gives the disk as much of what waits as its memory takes. It needs the lock.
+func (u *unsigned) handOver(fsys *writeback.FS) {
+	for len(u.waiting) > 0 && fsys.PutWithFolder(maybeOnAirDir+"/"+catalogue.ChunkName(0, uint64(u.began+u.count+1)), u.waiting[0]) == nil {
+		u.count, u.waitingBytes = u.count+1, u.waitingBytes-len(u.waiting[0])
+		u.waiting = slices.Delete(u.waiting, 0, 1)
+	}
+}
+
+// retry hands over what waits, and returns how many chunks the disk has still not been given.
+func (u *unsigned) retry(fsys *writeback.FS) (left int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.handOver(fsys)
+	return len(u.waiting) + u.refused
 }
 
 func (s *stream) stretchesWith(item *spooled) []stretch {

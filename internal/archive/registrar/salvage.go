@@ -35,6 +35,9 @@ func (s *stream) salvage(ctx context.Context) {
 	var other othersChunks
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		s.keepFollowed(ctx)
+		if s.spool.fs.Trouble() == nil {
+			s.feed.unsigned.retry(s.spool.fs)
+		}
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		before := other
 		other = s.othersChunks()
