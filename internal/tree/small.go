@@ -133,12 +133,13 @@ func (o *Origin) pairForSmall() *wire.Pair {
 	return &pair
 }
 
-// shownNotes returns the part of the newest notes that is for the audience.
-func (o *Origin) shownNotes() []byte {
-	if o.notes == nil {
-		return nil
+// shownNotes returns the part of the newest notes that is for the audience. A run that begins with a chunk signs its first only after that.
+func (o *Origin) shownNotes() (shown []byte) {
+	if o.notes != nil {
+		shown, _ = chunk.SplitNotes(o.notes.Payload())
+	} else {
+		shown, _ = chunk.SplitNotes(o.Slicer.NextNotes())
 	}
-	shown, _ := chunk.SplitNotes(o.notes.Payload())
 	return shown
 }
 

@@ -597,3 +597,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup kept seconds that the first origin had lost, and never archived them](backup-sat-on-lost-seconds.md)
 - [After `close`, a removed telescope's key worked again at a restored origin](closing-forgot-removed-telescopes.md)
 - [A stop gave up on waiting video after one stall of the disk, and exited with 0](stop-gave-up-after-one-stall.md)
+- [Viewers lost the announcement for a moment at a takeover](takeover-hid-the-announcement.md)

@@ -27,3 +27,11 @@ func (s *Slicer) notesDue(now unit.Instant) bool {
 	}
 	return !bytes.Equal(s.cfg.Notes(), s.notes.text) || now.Sub(s.notes.at) >= repeatNotes
 }
+
+// NextNotes returns the notes that would be signed now.
+func (s *Slicer) NextNotes() []byte {
+	if s.cfg.Notes == nil {
+		return nil
+	}
+	return s.cfg.Notes()
+}

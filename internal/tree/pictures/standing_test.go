@@ -145,3 +145,19 @@ func TestAnOriginMovesPastNumbersThatOnlyTheSmallPictureShowed(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSmallPictureHasTheNotesBeforeARunsFirstChunkEnds(t *testing.T) {
+	h := newHome(t, fastLine)
+	h.notes, h.sourceSilent, h.makesNoSmall = "Glasses on", true, true
+	h.origin = NewOrigin(h.now, h.originCfg, h.above)
+	h.viewer.SaveData(h.now, true)
+	feed := &h.origin.Full.Feed
+	feed.BeginChunk(h.now, true)
+	for range 50 {
+		feed.Write(h.now, make([]byte, fullRate.Bytes(40*time.Millisecond)))
+		h.run(0.04)
+	}
+	if notes := string(h.viewer.Status(h.now).Notes); notes != h.notes {
+		t.Errorf("its notes are %q", notes)
+	}
+}
