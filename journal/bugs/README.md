@@ -562,6 +562,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A reopening lost to an earlier end](reopening-loses-to-a-fast-clock.md)
 - [After a restore, every moment of the archive was on viewers' screens](restore-shows-every-moment.md)
 - [A restored origin with `--reopen` archived the break](restored-origin-archives-the-break.md)
+- [A part that was shown after `--reopen` on a copy was taken for a break](reopened-part-taken-for-a-break.md)
 - [A split made a cut that the operator never made](split-forges-a-cut.md)
 - [The seconds of the telescope on air were "not wanted"](stand-in-not-wanted.md)
 - [One flipped bit at a keeper emptied half of a mirror](rotten-catalogue-empties-mirror.md)

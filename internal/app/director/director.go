@@ -41,8 +41,8 @@ type Parts struct {
 	Archive *archive.Origin
 	Ingest  *ingest.Ingest
 	// Follow carries out the decisions that the origin itself deals with. No two calls overlap.
-	// It reports whether a --reopen has yet to prove old or new.
-	Follow func(peer.Status) (reopening bool)
+	// It returns the time of a --reopen that has yet to prove old or new, or zero.
+	Follow func(peer.Status) (reopenedAt unit.Instant)
 	// SaveRecord returns once the disk has taken or refused the origin's record, or has been given long enough.
 	SaveRecord func()
 }
@@ -121,7 +121,7 @@ func (d *Director) learn(decisions ...decision.Decision) {
 func (d *Director) ReopenAt(start unit.Instant) {
 	reopening := decision.Decision{Key: decision.End, Basis: decision.Decided, At: start}
 	log, _ := d.parts.Archive.DecisionLog()
-	d.learn(missedBreak(d.Decisions().Merge(reopening), log)...)
+	d.learn(missedBreak(d.Decisions().Merge(reopening), log, start)...)
 	d.Merge(reopening)
 }
 
@@ -165,10 +165,10 @@ func (d *Director) apply() {
 	defer d.applying.Unlock()
 	s := d.parts.Peer.Status()
 	d.nowMS.Store(int64(s.OriginNow) / int64(time.Second) * 1000)
-	reopening := d.parts.Follow(s)
+	reopenedAt := d.parts.Follow(s)
 	log, open := d.parts.Archive.DecisionLog()
 	if open {
-		d.learn(d.log.Read(d.Decisions(), log, d.cfg.Flags, reopening)...)
+		d.learn(d.log.readSince(reopenedAt, d.Decisions(), log, d.cfg.Flags)...)
 	}
 	informed := d.cfg.NewBroadcast || log.Synced || otherIsPresent(s) || time.Since(d.started) > hearWithin
 	// A flag seems new for as long as the record of its earlier use is on its way.

@@ -32,17 +32,24 @@ func (x *LogExchange) Read(set decision.Set, log archive.DecisionLog, flags Flag
 		}
 	}
 	later = withoutUnfitRate(later, set, flags)
-	later = append(later, missedBreak(set.Merge(later...), log)...)
+	later = append(later, missedBreak(set.Merge(later...), log, unit.Never)...)
 	return append(later, x.moments.read(set.Merge(later...), log)...)
 }
 
+// readSince is Read for an origin whose --reopen, unless reopenedAt is zero, has yet to prove old or new. It has been on air since then.
+func (x *LogExchange) readSince(reopenedAt unit.Instant, set decision.Set, log archive.DecisionLog, flags Flags) []decision.Decision {
+	before := missedBreak(set, log, reopenedAt)
+	return append(before, x.Read(set.Merge(before...), log, flags, reopenedAt != 0)...)
+}
+
 // missedBreak returns a record of the time off air after the log's end, if the set has replaced that end without knowing of it.
-func missedBreak(set decision.Set, log archive.DecisionLog) []decision.Decision {
+// That time lasts until the set's next decision, or until latest.
+func missedBreak(set decision.Set, log archive.DecisionLog, latest unit.Instant) []decision.Decision {
 	i := slices.IndexFunc(log.Settings, func(s catalogue.Setting) bool { return s.Key == string(decision.End) })
 	if i < 0 || decision.Compare(log.Settings[i].Decided(), set.Get(decision.End)) >= 0 {
 		return nil
 	}
-	with := set.KeepingEndOf(decision.Set{}.Merge(log.Settings[i].Decided()), unit.Never)
+	with := set.KeepingEndOf(decision.Set{}.Merge(log.Settings[i].Decided()), latest)
 	return slices.DeleteFunc(slices.Clone(with.All()), func(d decision.Decision) bool { return d == set.Get(d.Key) })
 }
 

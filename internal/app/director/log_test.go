@@ -109,3 +109,15 @@ func TestAReopeningKeepsTheBreakAfterAnEndThatOnlyTheLogHas(t *testing.T) {
 		t.Errorf("the times off air are %v", off)
 	}
 }
+
+func TestAnEndSoonAfterAReopenFlagLeavesThePartBetweenOnAir(t *testing.T) {
+	var log keptLog
+	new(LogExchange).Write(decision.Set{}.WithEndOn(1, someTime, true), archive.DecisionLog{}, log.record)
+	set := decision.Set{}.WithoutKnownEnd(someTime+100).WithEndOn(2, someTime+200, true)
+	for _, reopenedAt := range []unit.Instant{someTime + 100, 0} {
+		set = set.Merge(new(LogExchange).readSince(reopenedAt, set, log.view(), Flags{})...)
+		if off := set.OffAir(); len(off) != 2 || off[0].From != someTime+200 || off[1].From != someTime || off[1].To != someTime+100 {
+			t.Errorf("the times off air are %v", off)
+		}
+	}
+}

@@ -32,13 +32,13 @@ func (o *origin) loadDecisions() (err error) {
 }
 
 func (o *origin) attachDirector() error {
-	o.director.Attach(director.Parts{Peer: o.Peer, Archive: o.keep, Ingest: o.ingest, SaveRecord: o.record.awaitWrite, Follow: func(s peer.Status) bool {
+	o.director.Attach(director.Parts{Peer: o.Peer, Archive: o.keep, Ingest: o.ingest, SaveRecord: o.record.awaitWrite, Follow: func(s peer.Status) unit.Instant {
 		o.applying.Lock()
 		defer o.applying.Unlock()
 		o.applySecrets()
 		o.tellOfHold()
 		o.settleReopen(s)
-		return o.reopening.at != 0
+		return o.reopening.at
 	}})
 	o.Go(o.director.Run)
 	return nil
