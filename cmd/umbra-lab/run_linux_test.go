@@ -77,7 +77,7 @@ func (lab labBinary) play(t *testing.T, scenario string, flags ...string) labRep
 // timeless are the violations that no slow machine excuses.
 var timeless = []string{
 	check.WrongBytes, check.NotRising, check.SilentSkip, check.FalseGap, check.TwoContents,
-	check.FalseArchived, check.ItemLost, check.SelfExit, check.OffAir,
+	check.FalseArchived, check.FetchFailed, check.ItemLost, check.SelfExit, check.OffAir,
 }
 
 // playPrepared calls prepare for the flags of each run. An overloaded lab has played another network than the scenario's,
