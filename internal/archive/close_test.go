@@ -15,6 +15,8 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
 	"umbra/lab/knownbug"
 )
@@ -189,4 +191,24 @@ func TestAfterARebootCloseAsksForTheOperatorsWordAtOnce(t *testing.T) {
 		err := s.closeArchive()
 		return err != nil && strings.Contains(err.Error(), "vouch") && time.Since(asked) < 19*tick
 	})
+}
+
+func TestAnEndThatIsHeardOfAfterTheClosingTakesNothingFromTheShow(t *testing.T) {
+	s, began := newSwarm(t, 3), unit.Instant(time.Now().Add(-time.Hour).UnixNano())
+	for seq := range uint64(3) {
+		header := chunk.Header{Run: 7, Seq: seq + 1, Time: began.Add(time.Duration(seq) * time.Minute), Flags: chunk.Keyframe | chunk.Unseen}
+		s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(header, [][]byte{noise(1000)}))
+		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(header.Run, header.Seq))
+	}
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+	end, err := catalogue.Setting{Key: string(decision.End), Value: decision.EndValue(true), Seq: uint64(began.Add(30 * time.Second))}.Decision()
+	must(t, err)
+	must(t, s.origin.origin.Record(end))
+	s.await("the origin has dealt with it", func() bool { return !s.origin.origin.Recording() })
+	var items []catalogue.Item
+	s.await("there is a list", func() bool { items, err = s.list(s.link); return err == nil })
+	if len(items) != 3 {
+		err = fmt.Errorf("it has %d of 3 seconds", len(items))
+	}
+	knownbug.Open(t, "An end that was made at a cut-off origin, and is heard of only after `close --give-up`, still takes the seconds after it out of the closed show.", err)
 }
