@@ -30,6 +30,7 @@ type heldPicture struct {
 // waitingSound is the sound that has come since the last picture, on the encoder's clock.
 type waitingSound struct {
 	frames  []soundFrame
+	format  media.Audio // of the last picture's settings
 	heardAt time.Time
 	offset  media.Ticks // from the sound's clock to the picture's
 
@@ -113,6 +114,7 @@ func (s *session) addWaiting(f soundFrame) {
 // clock, which came step after the last. The caller holds in.mu.
 func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 	w := &s.waiting
+	w.format = s.settings.Audio
 	for ; len(w.frames) > 0; w.frames = w.frames[1:] {
 		f := w.frames[0]
 		isNear := func(offset media.Ticks) bool { return f.DTS+offset >= dts-step-maxSkew && f.DTS+offset <= dts+maxSkew }
@@ -149,7 +151,7 @@ func (s *session) endSound() {
 	var sound []media.Frame
 	for _, f := range s.waiting.frames {
 		f.DTS += s.waiting.offset + s.shift
-		if f.format == s.settings.Audio && abs(f.DTS-s.in.cutter.lastDTS) <= maxExposure {
+		if f.format == s.waiting.format && abs(f.DTS-s.in.cutter.lastDTS) <= maxExposure {
 			sound = append(sound, f.Frame)
 		}
 	}

@@ -100,3 +100,26 @@ func TestTheSoundThatOutlastsThePictureIsKept(t *testing.T) {
 		knownbug.Open(t, "If an encoder hangs up over a second after its last picture, or sends under four pictures a second, the sound after that picture is not archived.", seen)
 	})
 }
+
+// Another goroutine ends the session while its reader takes on new settings.
+func TestAnEncoderIsDismissedWhileItsSoundChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("a")
+		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+		c.film(t, 10, 30)
+		c.sound(stampAt(0), []byte{1})
+		go func() {
+			c.in.mu.Lock()
+			defer c.in.mu.Unlock()
+			time.Sleep(time.Millisecond)
+			c.in.dismiss()
+		}()
+		c.settings.Audio = media.Audio{Rate: 44100, Channels: 2} // as adoptSettings does, with no lock
+		time.Sleep(2 * time.Millisecond)
+		r.finish(c.session, nil)
+		if all := r.contents(); len(all) != 1 || len(all[0].Audio) != 1 {
+			t.Error("the last frame of sound is missing")
+		}
+	})
+}

@@ -9,6 +9,7 @@
 **Fix.** A full chunk with sound stays open until the next picture, if that is due within 0.25 s or the input has ended. A hang-up adds the waiting sound to the open chunk. All other chunks have the same bytes as before.
 
 **Other options.** Waiting until the sound has reached the chunk's end would add up to 0.35 s of lag with MPEG-TS. Repeating a picture to carry the sound would put a frame in the archive twice.
+The first form of the fix read the session's settings without its lock, which a reader found (TestAnEncoderIsDismissedWhileItsSoundChanges).
 
 **Test.** TestTheSoundThatComesAfterTheLastPictureIsKept. On real programs, all 189 frames are archived by a sender, RTMP and SRT.
 
