@@ -15,6 +15,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+
+	"umbra/lab/knownbug"
 )
 
 const keyLine = "key=" + made + "\n"
@@ -95,4 +97,42 @@ func TestASearchThatWasCutShortClearsNoFile(t *testing.T) {
 	if err := CheckFile(ctx, path); !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled search gives %v", err)
 	}
+}
+
+func TestASecretIsFoundBehindAPackersPreamble(t *testing.T) {
+	log := strings.Repeat("a line\n", headBytes) + strings.Repeat(keyLine, 10)
+	for name, packed := range map[string]string{"zip -s": "PK00" + zipOf(log), "pzstd": "\x50\x2a\x4d\x18\x04\x00\x00\x00size" + zstdOf(log)} {
+		if !holdsSecret(t, packed) {
+			t.Errorf("it was missed in a file of %s", name)
+		}
+	}
+}
+
+func TestAQuickSearchUnpacksNoBzip2(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "frame.fits.bz2")
+	packed, _ := base64.StdEncoding.DecodeString(keyLineInBzip2)
+	if err := os.WriteFile(path, packed, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckStart(path); !errors.Is(err, ErrUnfinished) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestASecretIsFoundInZstdWithAWindowOfTwoGibibytes(t *testing.T) {
+	var out strings.Builder
+	w, _ := zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1))
+	io.WriteString(w, strings.Repeat("a line\n", 4*headBytes)+strings.Repeat(keyLine, 10))
+	w.Close()
+	packed := []byte(out.String())
+	if !holdsSecret(t, string(packed)) {
+		t.Fatal("it is missed with the usual window too")
+	}
+	const windowAt, twoGibibytes = 5, (31 - 10) << 3
+	packed[windowAt] = twoGibibytes
+	var seen error
+	if !holdsSecret(t, string(packed)) {
+		seen = errors.New("the file passes for a damaged one")
+	}
+	knownbug.Open(t, "`add` publishes a secret in a file that was packed with rare options.", seen)
 }

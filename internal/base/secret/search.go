@@ -39,7 +39,7 @@ var ErrUnfinished = errors.New("only its start has been searched")
 // It unpacks all of a packed file, which can take minutes.
 func CheckFile(ctx context.Context, path string) error { return check(ctx, path, math.MaxInt64) }
 
-// CheckStart is CheckFile for a caller that cannot wait. It fails with ErrUnfinished for a long text or a large packed file.
+// CheckStart is CheckFile for a caller that cannot wait. It fails with ErrUnfinished for a long text, a large packed file, or bzip2.
 func CheckStart(path string) error { return check(context.Background(), path, quickBytes) }
 
 func check(ctx context.Context, path string, limit int64) error {
@@ -114,14 +114,16 @@ func (s *search) read(stream io.Reader, layers int) {
 		if unpacked, err := xz.NewReader(whole); err == nil {
 			s.read(unpacked, layers-1)
 		}
-	case begins("\x28\xb5\x2f\xfd"):
+	case begins("\x28\xb5\x2f\xfd"), begins("\x50\x2a\x4d\x18"): // pzstd begins with a frame to skip
 		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); err == nil {
 			defer unpacked.Close()
 			s.read(unpacked, layers-1)
 		}
+	case begins("BZh") && s.left <= quickBytes:
+		s.stop(ErrUnfinished) // even the first byte needs a whole block, which takes 30 ms
 	case begins("BZh"):
 		s.read(bzip2.NewReader(whole), layers-1)
-	case begins("PK\x03\x04"):
+	case begins("PK\x03\x04"), begins("PK00"), begins("PK\x07\x08"): // the others are from zip -s
 		content, isFile := stream.(*io.SectionReader)
 		if !isFile {
 			held, _ := io.ReadAll(io.LimitReader(whole, maxInnerZIP))
