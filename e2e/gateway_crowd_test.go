@@ -48,25 +48,31 @@ func TestEveryFFmpegBehindNginxIsSlowedWhileTheEncoderIsAway(t *testing.T) {
 	}
 }
 
-// fakeGateway answers with its name. It takes so long over the small picture's playlist.
+// fakeGateway answers with its name and the time. It takes so long over the small picture's playlist.
 func fakeGateway(t *testing.T, name string, wait time.Duration) *node {
 	n := &node{process: &process{t: t}}
 	n.Gateway = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/live-small.m3u8" {
 			time.Sleep(wait)
 		}
-		io.WriteString(w, name)
+		w.Header().Set("Cache-Control", "public, max-age=1, stale-if-error=300")
+		fmt.Fprint(w, name, " ", time.Now().UnixNano())
 	}))
 	return n
 }
 
 // While the origin is away, gateways answer only after 4 s.
-func TestNginxWithNothingCachedWaitsForSlowGateways(t *testing.T) {
+func TestNginxWaitsForSlowGateways(t *testing.T) {
 	t.Parallel()
 	front := startNginx(t, fakeGateway(t, "first", 4*time.Second), fakeGateway(t, "second", 4*time.Second))
-	if status, _ := fetchAs(t, "Safari", front+"/live-small.m3u8"); status != http.StatusOK {
-		t.Errorf("nginx answers %d", status)
+	status, first := fetchAs(t, "Safari", front+"/live-small.m3u8")
+	if status != http.StatusOK {
+		t.Fatalf("with nothing cached, nginx answers %d", status)
 	}
+	eventually(t, "a newer playlist than its copy", func() bool {
+		_, next := fetchAs(t, "Safari", front+"/live-small.m3u8")
+		return next != first
+	})
 }
 
 // In a split, two gateways that are both well can follow different origins.
@@ -74,12 +80,18 @@ func TestNginxDoesNotMixTwoGatewaysThatBothAnswer(t *testing.T) {
 	t.Parallel()
 	front := startNginx(t, fakeGateway(t, "first", 0), fakeGateway(t, "second", 0))
 	last, changes := "first", 0
-	for range 20 {
-		if _, from := fetchAs(t, "Safari", front+"/live.m3u8"); from != last {
-			last, changes = from, changes+1
-		}
+	for range 5 {
+		eventually(t, "a new playlist", func() bool {
+			_, next := fetchAs(t, "Safari", front+"/live.m3u8")
+			if next[0] != last[0] {
+				changes++
+			}
+			isNew := next != last
+			last = next
+			return isNew
+		})
 	}
 	if changes > 2 { // a stall of this computer can pass for a failure
-		t.Errorf("a player was moved between the gateways %d times in 20 reloads", changes)
+		t.Errorf("a player was moved between the gateways %d times in 5 reloads", changes)
 	}
 }

@@ -56,6 +56,7 @@ type gatewayView struct {
 	catchingUp bool
 	added      time.Time // when the newest file came
 	problem    error
+	owed       owedFiles
 	replaced   chan struct{} // closed when there is a newer view
 }
 
@@ -104,6 +105,7 @@ func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
 	if v.problem = err; f == nil {
 		return
 	}
+	v.noteReturn()
 	// A playlist's numbers can have no hole. So after a gap it begins anew, as if the player had fallen behind it.
 	if v.unbroken = min(v.unbroken+1, gatewayFiles); !continues {
 		v.unbroken = 1
@@ -209,7 +211,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		v = g.current.Load()
 	}
 	files, all := v.run()
-	listed := all.window()
+	listed, owes := all.window(), time.Now().Before(v.owed.until)
+	if owes && usesFFmpeg(r.UserAgent()) {
+		listed = v.owed.of(all)
+	}
 	list := listed.playlist(false, func(i int) (uri, initURI string) {
 		f := files[len(files)-len(listed)+i]
 		return g.name + "/" + f.listedName(), g.name + "/" + f.initName
@@ -230,7 +235,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	if outage && usesFFmpeg(r.UserAgent()) {
 		list.leastTarget = v.outageTarget()
 	}
-	if ownGap || outage {
+	if ownGap || outage || owes {
 		w.Header().Set("Vary", "User-Agent")
 	}
 	serveBytes(w, r, playlistType, playlistCaching, list.text())

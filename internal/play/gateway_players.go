@@ -16,6 +16,24 @@ func (v *gatewayView) outageTarget() time.Duration {
 	return (time.Since(v.added) / outagePart).Truncate(time.Second)
 }
 
+// owedFiles stay listed after an outage, until each of those players has reloaded.
+type owedFiles struct {
+	from  uint64
+	until time.Time
+}
+
+// noteReturn comes just before a file is added.
+func (v *gatewayView) noteReturn() {
+	if wait := v.outageTarget() / 2; len(v.files) > 0 && wait > holdBack/2 {
+		_, all := v.run()
+		v.owed = owedFiles{all.window()[0].number, time.Now().Add(wait + holdBack)}
+	}
+}
+
+func (o owedFiles) of(all liveList) liveList {
+	return all[slices.IndexFunc(all, func(f *liveFile) bool { return f.number >= o.from }):]
+}
+
 // beginsAfterOwnGap reports whether the playlist's run follows chunks that only this gateway has missed. Other gateways
 // list that segment with no discontinuity, and most players need them all to agree. VLC would wait the gap out.
 func (v *gatewayView) beginsAfterOwnGap() bool {

@@ -80,3 +80,24 @@ func TestAGatewayMarksAGapThatOnlyItHadForVLCAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestFFmpegMissesNothingThatCameWhileAGatewayHadItWait(t *testing.T) {
+	data := second(t, 1, true)
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		const before = 10
+		for n := range uint64(before) {
+			h.Chunk(chunkOf(1+n, data))
+		}
+		h.State(playout.SourceIdle)
+		time.Sleep(5 * time.Minute)
+		wait := targetOf(playlistFor(t, g, "Lavf")) / 2
+		h.State(playout.Live)
+		for n := range uint64(wait / time.Second) {
+			h.Chunk(chunkOf(1+before+n, data))
+			time.Sleep(time.Second)
+		}
+		if _, first, _, _, _ := parsePlaylist(playlistFor(t, g, "Lavf").Body.String()); first > 1+before {
+			t.Errorf("after segment %d, ffmpeg finds a list that begins at %d", before, first)
+		}
+	})
+}

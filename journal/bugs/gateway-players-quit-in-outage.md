@@ -13,3 +13,6 @@
 **Test.** TestFFmpegsReloadsAtAGatewayOutlastHoursWithoutAnEncoder and TestEveryFFmpegBehindNginxIsSlowedWhileTheEncoderIsAway. With real programs, ffmpeg, mpv and VLC all went on after 125 s.
 
 **Cost.** ffmpeg and mpv notice the stream's return after up to a tenth of the outage. Their reloads still run out after more than ten hours.
+
+**Afterwards.** A tester of the fix saw them skip up to 10 s after an outage of 200 s. Their playlist now keeps all new segments until they have reloaded, up to the 60 that a gateway holds (TestFFmpegMissesNothingThatCameWhileAGatewayHadItWait).
+If every gateway hears nobody and refuses, nginx has only its old copy, and they still quit after 100 s.

@@ -8,8 +8,8 @@
 
 **Fix.** The recipe asks once more, and then waits 6 s. So it also gets the [growing target duration](gateway-players-quit-in-outage.md), which an old copy lacks.
 
-**Other options.** A quicker answer would tie the web server to a gateway that only believes the show to have stopped.
+**Other options.** A quicker answer would tie the web server to a gateway that only believes the show to have stopped. In the first form nginx obeyed `stale-if-error`, and gave its old copy before it asked again, so ffmpeg and mpv still quit. The recipe now sets its own times.
 
-**Test.** TestNginxWithNothingCachedWaitsForSlowGateways
+**Test.** TestNginxWaitsForSlowGateways
 
 **Cost.** The recipe is longer. The first answer takes up to 10 s.
