@@ -238,7 +238,11 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	if ownGap || outage || owes {
 		w.Header().Set("Vary", "User-Agent")
 	}
-	serveBytes(w, r, playlistType, playlistCaching, list.text())
+	caching := playlistCaching
+	if ownGap && isVLC(r.UserAgent()) || (outage || owes) && usesFFmpeg(r.UserAgent()) {
+		caching = noCaching // a cache that ignores Vary would pass it to other players
+	}
+	serveBytes(w, r, playlistType, caching, list.text())
 }
 
 func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {

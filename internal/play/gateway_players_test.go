@@ -43,7 +43,7 @@ func TestFFmpegsReloadsAtAGatewayOutlastHoursWithoutAnEncoder(t *testing.T) {
 		for range 100 {
 			answer := playlistFor(t, g, "Lavf/61.7.100")
 			wait := targetOf(answer) / 2
-			if wait > max(time.Second, away/10) || wait > time.Second && answer.Header().Get("Vary") != "User-Agent" {
+			if wait > max(time.Second, away/10) || wait > time.Second && (answer.Header().Get("Vary") != "User-Agent" || answer.Header().Get("Cache-Control") != noCaching) {
 				t.Fatalf("after %v ffmpeg is told to wait %v, with %v", away, wait, answer.Header())
 			}
 			time.Sleep(wait)

@@ -2,6 +2,7 @@ package play
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -38,4 +39,19 @@ func TestAPlayerLeavesALongExposureSoonAfterACut(t *testing.T) {
 		return
 	}
 	t.Fatal("the next telescope is never shown")
+}
+
+func TestAGatewayThatHearsNobodyKeepsItsPlayersWhileTheOriginIsAway(t *testing.T) {
+	var seen error
+	data := second(t, 1, true, func(c *media.Content) { c.Break = true })
+	withGateway(t, func(h *Hub, _ *Gateway, status func() int) {
+		if h.Chunk(chunkOf(1, data)); status() != http.StatusOK {
+			t.Fatal("it refuses before the outage")
+		}
+		time.Sleep(playout.MaxLag)
+		if h.State(playout.Behind); status() != http.StatusOK {
+			seen = fmt.Errorf("it answers %d", status())
+		}
+	})
+	knownbug.Open(t, "A gateway that hears nobody refuses its playlist, since it cannot tell a stopped show from a fault of its own line.", seen)
 }
