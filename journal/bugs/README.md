@@ -45,6 +45,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With ffmpeg 6 and 8, a slow camera had no moving small picture](small-picture-newer-ffmpeg.md)
 - [With B-frames, one short chunk stopped the small picture for 10 s](small-picture-short-chunk.md)
 - [The list of debts had five holes](debts-settled-wrongly.md)
+- [`close` waited for three debts that nobody had](debts-that-nobody-had.md)
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
 - [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)

@@ -121,3 +121,15 @@ func TestAnEndSoonAfterAReopenFlagLeavesThePartBetweenOnAir(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEndAfterAReopeningHasANewVersion(t *testing.T) {
+	var log keptLog
+	first := decision.Set{}.WithEndOn(1, someTime, true)
+	new(LogExchange).Write(first, archive.DecisionLog{}, log.record)
+	for want, before := range map[unit.Instant]decision.Set{someTime: first, someTime + 200: first.WithEndOn(1, someTime+100, false)} {
+		set := before.WithEndOn(1, someTime+200, true)
+		if got := set.Merge(new(LogExchange).Read(set, log.view(), Flags{}, false)...).EndVersion(); got != want {
+			t.Errorf("the version is %d, not %d", got, want)
+		}
+	}
+}

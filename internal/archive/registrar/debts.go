@@ -28,6 +28,8 @@ const (
 type debts struct {
 	mu   sync.Mutex
 	list []debt // oldest first
+	// noted has the words in other runs' checkpoints. Those runs are never forgotten, or an old word would count again.
+	noted []rpc.Debt
 
 	saving sync.Mutex
 	saved  string // what the file says, without the serials
@@ -86,12 +88,24 @@ func (d *debts) put(word debt) {
 			open++
 		}
 	}
-	if i := slices.IndexFunc(d.list, func(old debt) bool { return old.State == rpc.Settled }); i >= 0 && len(d.list) >= rpc.MaxDebts {
+	if i := slices.IndexFunc(d.list, d.mayForget); i >= 0 && len(d.list) >= rpc.MaxDebts {
 		d.list = slices.Delete(d.list, i, i+1)
 	}
 	if open < maxOpenDebts && len(d.list) < rpc.MaxDebts { // otherwise the others keep the archive open
 		d.list = append(d.list, word)
 	}
+}
+
+func (d *debts) mayForget(old debt) bool {
+	return old.State == rpc.Settled && !slices.ContainsFunc(d.noted, func(word rpc.Debt) bool { return sameRun(word, old.Debt) })
+}
+
+// recall takes all the words in other runs' checkpoints.
+func (d *debts) recall(noted []rpc.Debt) {
+	d.mu.Lock()
+	d.noted = noted
+	d.mu.Unlock()
+	d.merge(never, noted)
 }
 
 // move gives a state to the debts that meet a test.

@@ -29,7 +29,7 @@ func (r *Registrar) recallDebts() (noted []rpc.Debt) {
 	if !r.lostDisk { // the disk has what did not fit into a note
 		noted = slices.DeleteFunc(noted, func(d rpc.Debt) bool { return d == unknownDebtor })
 	}
-	r.debts.merge(never, noted)
+	r.debts.recall(noted)
 	return noted
 }
 

@@ -32,3 +32,16 @@ func TestANoteSaysThatItLacksSomeDebts(t *testing.T) {
 		t.Errorf("it notes %+v", got)
 	}
 }
+
+func TestAnOldNoteRevivesNoDebtOnceTheListIsFull(t *testing.T) {
+	var d debts
+	noted := []rpc.Debt{{Telescope: "east", Run: 1, Serial: 1}}
+	d.recall(noted)
+	for run := range uint64(2 * rpc.MaxDebts) {
+		d.hear(0, rpc.Debt{Telescope: "east", Run: run, Serial: 2, State: rpc.Settled})
+	}
+	d.recall(noted)
+	if open := d.toNote(nil); len(open) > 0 {
+		t.Errorf("it waits for %+v", open)
+	}
+}

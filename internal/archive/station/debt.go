@@ -109,7 +109,7 @@ func (d *debtReport) send(ctx context.Context, word rpc.Debt) (heard bool) {
 	return heard
 }
 
-// owed returns the files that wait, have failed or have gone. Those that a scan refuses are no debt. The caller holds mu, or is the only task.
+// owed returns the files that wait, have failed or have gone. Secrets, and others that a scan refuses, are no debt. The caller holds mu, or is the only task.
 func (s *adder) owed() []sighting {
 	files := slices.Collect(maps.Values(s.left))
 	for f := range s.failed {
@@ -117,7 +117,7 @@ func (s *adder) owed() []sighting {
 			files = append(files, sighting{file: f})
 		}
 	}
-	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize })
+	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize || isSecret(s.searched[w.file]) })
 }
 
 // owedFiles returns the largest of those.

@@ -7,6 +7,7 @@ import (
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/upload"
+	"umbra/internal/base/secret"
 )
 
 func TestAWatchSaysThatNothingIsLeftOnlyOnceItsScanHasEnded(t *testing.T) {
@@ -24,5 +25,14 @@ func TestAWatchSaysThatNothingIsLeftOnlyOnceItsScanHasEnded(t *testing.T) {
 	s.noteScan(time.Now())
 	if s.newDebtReport().run(ctx); said[0] == 0 || said[1] != 0 {
 		t.Errorf("during the scan and after it, it said that %v files were left", said)
+	}
+}
+
+func TestAFileWithASecretIsNoDebt(t *testing.T) {
+	s, f := newAdder(t.Context(), AddJob{}, new(Receipt), func(AddEvent) {}), file{name: "night.tgz"}
+	s.searched = map[file]error{f: *new(secret.Found)}
+	s.failed[f], s.failed[file{name: "open.ser"}] = time.Now(), time.Now()
+	if owed := s.owed(); len(owed) != 1 || owed[0].name != "open.ser" {
+		t.Errorf("it owes %+v", owed)
 	}
 }

@@ -76,12 +76,18 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 	return end.Value != "", asOf
 }
 
-// EndVersion rises with each end and each reopening. It is the same at two origins that know of the same end.
+// EndVersion rises with each reopening, and with each end that does not merely repeat one. It is the same at two origins that know of the same end.
 func (s Set) EndVersion() unit.Instant {
 	if ended, asOf := s.Ended(); !ended {
 		return asOf
 	}
-	return s.Get(End).At
+	version := s.Get(End).At
+	for _, off := range s.OffAir() {
+		if off.To == version {
+			version = off.Version()
+		}
+	}
+	return version
 }
 
 // OffAir returns the stretches that are known, the latest first.
