@@ -214,7 +214,8 @@ func TestAFlippedBitOfAVersionIsReportedAndMended(t *testing.T) {
 	s.expect(s.freshLink(), "east/night/frame", content)
 }
 
-func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
+// showOnFullDisk gives one chunk to an origin that has no keepers and no room.
+func showOnFullDisk(t *testing.T) (*swarm, *fakedisk.FS) {
 	s, fsys := newSwarm(t, 0), fakedisk.New()
 	s.origin.stop()
 	s.origin.cfg.Disk = fsys
@@ -223,6 +224,12 @@ func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
 	s.await("it has started", func() bool { return origin.Status().Origin.Surveyed })
 	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.ENOSPC}[write] })
 	s.show(1, noise(2000), nil)
+	return s, fsys
+}
+
+func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
+	s, fsys := showOnFullDisk(t)
+	origin := s.origin.origin
 	s.await("it waits", func() bool { return origin.Status().Origin.ChunksWaiting == 1 })
 	s.origin.stop()
 	if origin.Flush() == nil {
@@ -233,14 +240,8 @@ func TestAnOriginThatStopsWithVideoOnlyInMemorySaysSo(t *testing.T) {
 }
 
 func TestVideoThatIsSetAsideWaitsForADiskInTrouble(t *testing.T) {
-	s, fsys := newSwarm(t, 0), fakedisk.New()
-	s.origin.stop()
-	s.origin.cfg.Disk = fsys
-	s.origin.start()
+	s, fsys := showOnFullDisk(t)
 	origin := s.origin.origin
-	s.await("it has started", func() bool { return origin.Status().Origin.Surveyed })
-	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.ENOSPC}[write] })
-	s.show(1, noise(2000), nil)
 	s.await("the disk is in trouble", func() bool { return origin.Status().Origin.WriteError != nil })
 	for range 3 {
 		origin.SetAside(noise(2000))

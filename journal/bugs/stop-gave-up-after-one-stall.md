@@ -14,3 +14,4 @@
 
 The first fix was incomplete, as another outside test showed. If the stall had begun before the signal, video was not set aside at all, so nothing was left to count.
 It now waits in up to 256 MiB of memory of its own (TestVideoThatIsSetAsideWaitsForADiskInTrouble).
+That fix counted the loss before the last flush, so a disk that came back just then got a false alarm. The count now comes last. Only the outside test shows that race.

@@ -95,8 +95,9 @@ func (f *Feed) Close() error {
 	}
 	s.fs.Drain(spoolDir, maybeOnAirDir, followedDir) // this makes room
 	unwritten := f.unsigned.retry(s.fs)
-	unwritten += s.fs.Drain(spoolDir, maybeOnAirDir)
-	if s.fs.Flush(); unwritten == 0 {
+	s.fs.Drain(spoolDir, maybeOnAirDir)
+	s.fs.Flush()
+	if unwritten += s.fs.Drain(spoolDir, maybeOnAirDir); unwritten == 0 { // the count comes last, since a disk can come back meanwhile
 		return nil
 	}
 	return fmt.Errorf("the disk did not take about %d s of video that are not archived, so they are lost unless a keeper, a sender or the other origin has them: %v", unwritten, s.fs.Trouble())
