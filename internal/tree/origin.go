@@ -333,7 +333,7 @@ func (*Origin) Parent() identity.ID { return identity.ID{} }
 // SpareRate implements Node.
 func (o *Origin) SpareRate() unit.Rate { return o.down.ArchiveShare(o.node.Uplink.Capacity()) }
 
-// SetArchiving says whether seconds that wait on the origin's disk are being sent to keepers. It keeps a slot for them meanwhile.
+// SetArchiving says whether seconds that wait on the origin's disk are being sent to keepers. They then get upload that no child needs.
 func (o *Origin) SetArchiving(archiving bool) { o.node.Archiving = archiving }
 
 // SetKeepers gives the addresses that bulletins draw from. An empty list changes nothing.

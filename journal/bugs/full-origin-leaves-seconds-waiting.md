@@ -6,12 +6,17 @@
 
 **Cause.** Orphans filled the origin's upload, and climbers took each slot that they left, so the archive had only its floor of 3%. Three copies of nine seconds need over twice that in 35 s.
 
-**Fix.** The archive tells the tree when it is uploading waiting seconds. The origin then offers joiners and climbers one slot fewer, and the archive gets as much of that slot as no child uses.
-The rule that takes borrowed headroom back invites a child to move. Nobody is sent away, so an origin whose children have no other place still archives at the floor.
+**Fix.** The archive tells the tree when it is uploading waiting seconds. It then gets up to one slot's upload that no child has booked, even while children catch up.
+The backlog now drains where it stood still, and eight seeds of schedule 105 have no violation.
 
-**Cost.** Schedule 105 was played on 24 seeds. Admitted viewers lost 3,693 chunks, where they had lost 3,331. In two runs the last viewer was back 0.1 s late, where one run had a late viewer before.
-Seconds were left in one run, where they were in two. In that run the origin had upload to spare and the keepers were nearly full. It was not traced further.
+**Cost.** Late children catch up more slowly meanwhile. On the schedule's own seed, admitted viewers lose 206 chunks in place of 202.
 
-**What did not work.** Uploading one second at a time, and not four, left eight. A fixed floor of 10% left none, but viewers lost 305 chunks in place of 217.
+**What stays open.** The backlog drains slowly: six seconds still wait at the end of that run. The checker has always accepted a backlog that is draining.
 
-**Tests.** TestRandomFaultSchedules, which no longer excuses schedule 105, and TestSecondsThatWaitForKeepersComeBeforeAJoiner.
+**What did not work.**
+
+- Uploading one second at a time, and not four, left eight. A fixed floor of 10% left none, but viewers lost 305 chunks in place of 217.
+- Keeping that slot from joiners (bb3a2603) was a regression, which an outside test of the fix found. The joiner that it shut out was the third keeper, so each new second had to wait too, and the backlog grew without end.
+- Keeping it only from climbers also left six, and in two runs of eight the last joiner was late.
+
+**Tests.** TestRandomFaultSchedules no longer excuses schedule 105. TestSecondsThatWaitForKeepersKeepNoJoinerOut guards against the regression. TestAFullOriginArchivesWhatWaitsOnItsDisk is expected to fail.

@@ -126,15 +126,11 @@ func (n *Node) Slots() int {
 	if n.Position.Tight || n.Small() {
 		cost = n.safeCost()
 	}
-	slots := n.allotted(cost)
-	if n.Archiving && slots > originKeepsFull {
-		slots-- // for ArchiveSlot
-	}
-	return max(n.Limits.MinSlots, slots)
+	return max(n.Limits.MinSlots, n.allotted(cost))
 }
 
 // ArchiveSlot returns the upload that seconds which wait on an origin's disk get even while slices wait: one slot, or as much
-// of it as the children leave. Those seconds have no other copy, so they come before joiners and climbers, but not before orphans.
+// of it as the children leave. It is kept from no joiner, because that may be the keeper which new seconds need.
 func (n *Node) ArchiveSlot() unit.Rate {
 	if !n.Archiving {
 		return 0

@@ -105,27 +105,17 @@ func TestAViewerThatComesStraightBackHasItsPlace(t *testing.T) {
 	knownbug.Open(t, "While others wait, a page that is reloaded, or that replays a marker and returns to live, loses its place in the full picture.", seen)
 }
 
-func TestSecondsThatWaitForKeepersComeBeforeAJoiner(t *testing.T) {
+// A joiner may be the keeper without which each new second has to wait too.
+func TestSecondsThatWaitForKeepersKeepNoJoinerOut(t *testing.T) {
 	a := &audience{home: newHomeUnder(t, fastLine, 10*unit.Mbps)}
-	origin := a.origin.Full.Acting()
-	expectWatching := func(archiving bool, want int) {
-		t.Helper()
-		origin.SetArchiving(archiving)
-		a.run(20)
-		watching := 0
-		for _, m := range a.members {
-			if s := m.Showing(a.now); s.Picture == chunk.Full && s.State == playout.Live {
-				watching++
-			}
-		}
-		if watching != want {
-			t.Fatalf("%d have the full picture; want %d", watching, want)
-		}
-	}
-	for range 4 {
+	a.origin.Full.Acting().SetArchiving(true)
+	for range 3 { // the fourth slot is the small picture's
 		a.join()
 	}
-	expectWatching(true, 2) // of the four slots, the small picture has one too
-	expectWatching(false, 3)
-	expectWatching(true, 3) // nobody who is watching is sent away for them
+	a.run(20)
+	for _, m := range a.members {
+		if s := m.Showing(a.now); s.Picture != chunk.Full || s.State != playout.Live {
+			t.Errorf("a viewer shows %+v", s)
+		}
+	}
 }
