@@ -119,6 +119,7 @@ describes the product as it is today.
 ## Testing
 
 - [The checker](checker.md)
+- [Bounds on the simulator's excuses, and what they showed](bounds-on-the-simulators-excuses.md)
 - [What was fixed after the fifth release, and what was not](after-the-fifth-release.md)
 - [The promises, listed and checked from outside](promises-from-outside.md)
 - [A breach is no exception](breaches-and-exceptions.md)

@@ -208,6 +208,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	notAlone := cn.run.origins.notAlone(origin)
 	for _, id := range cn.run.peers[origin] {
 		unheard, counted := peopleShown(cn.run.procs[id].readings)
+		completeAt := map[Figure]time.Duration{} // when each last needed no excuse
 		for _, seen := range slices.Concat(cn.run.procs[id].readings, sums(counted)) {
 			if seen.figure == StandingBy {
 				continue
@@ -217,9 +218,9 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 				recent.from, seen.value = seen.at-unheardDelay, seen.value+counted[seen.at]
 			}
 			least, most := cn.during(truths[seen.figure], recent)
-			lacks := max(0, least-seen.value-slack(least))
+			lacks, excused := max(0, least-seen.value-slack(least)), 0
 			if seen.figure != Archived {
-				excused := min(lacks, unheard[seen.at])
+				excused = min(lacks, unheard[seen.at])
 				lacks, unheard[seen.at] = lacks-excused, unheard[seen.at]-excused
 			}
 			off := max(lacks, seen.value-most-slack(most))
@@ -236,6 +237,13 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 			f := r.Figures[string(seen.figure)]
 			if f.Readings++; off > 0 {
 				f.Wrong++
+			}
+			if _, before := completeAt[seen.figure]; excused == 0 || !before {
+				completeAt[seen.figure] = seen.at
+			}
+			if excused > 0 {
+				f.Excused++
+				f.MostExcused, f.ExcusedForS = max(f.MostExcused, excused), max(f.ExcusedForS, (seen.at-completeAt[seen.figure]).Seconds())
 			}
 			read := report.Reading{AtS: seen.at.Seconds(), Shown: seen.value, Least: least, Most: most}
 			if off > f.WorstBy {

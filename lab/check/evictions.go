@@ -16,19 +16,23 @@ type eviction struct {
 	child ProcID
 }
 
-// judgeEvictions finds those for which another place existed. Only the whole record shows that.
-func (c *Checker) judgeEvictions() {
+// judgeEvictions finds those for which another place existed, which only the whole record shows. It returns how many cost the child a second.
+func (c *Checker) judgeEvictions() (costly int) {
 	// Most of a large crowd never has a free slot.
 	places := slices.DeleteFunc(slices.Clone(c.procs), func(p *process) bool { return len(p.roomy) == 0 && (p.small == nil || len(p.small.roomy) == 0) })
 	for _, relay := range c.procs {
 		for _, t := range relay.tracks() {
 			for _, e := range t.evictions {
+				if c.cost(e, t.picture) {
+					costly++
+				}
 				if place := c.placeFor(e, relay, t.picture, places); place != NoProc {
 					t.violate(invariant.SentAway, e.at, "it sent process %d away, though process %d had a free slot for it throughout its search", e.child, place)
 				}
 			}
 		}
 	}
+	return costly
 }
 
 // placeFor returns one of the places that could have taken the child at any time in its search, or NoProc.

@@ -13,6 +13,9 @@ const (
 	misreportedSeconds = 5
 )
 
+// SentEnough reports whether a parent has sent its share of all the bytes of stream that reached a viewer.
+func SentEnough(all, fromParent int64) bool { return 100*fromParent >= parentPercent*all }
+
 // SawStream takes in one second in which a viewer named the same parent: the
 // bytes of stream that reached it, and those among them that the peers which it names sent.
 // A second with under half of the stream, or of a dishonest viewer, is not judged.
@@ -35,7 +38,7 @@ func (c *Checker) SawPicture(picture chunk.Picture, id ProcID, at time.Duration,
 		t.misreported = 0
 	}
 	t.judgedAt = at
-	if 100*fromParent >= parentPercent*all {
+	if SentEnough(all, fromParent) {
 		t.misreported = 0
 		return true, true
 	}

@@ -34,7 +34,8 @@ type Report struct {
 	CleanShare        float64  `json:"clean_share"`
 	LostAdmitted      int64    `json:"lost_admitted"`
 	LostAdmittedShare float64  `json:"lost_admitted_share"`
-	LostOutside       int64    `json:"lost_outside"` // of those, by viewers with no recent fault at or above them
+	LostOutside       int64    `json:"lost_outside"`     // of those, by viewers with no recent fault at or above them
+	CostlyEvictions   int      `json:"costly_evictions"` // children that gave their place to an orphan, and lost a second
 	LagS              Lag      `json:"lag_s"`
 	JoinS             Wait     `json:"join_s"`
 	WronglyQueued     int      `json:"wrongly_queued"`
@@ -93,6 +94,25 @@ type Figure struct {
 	Worst    Reading `json:"worst,omitzero"`
 	// FirstExcess is the first wrong reading that was too high.
 	FirstExcess Reading `json:"first_excess,omitzero"`
+	// Excused readings were too low, by people whom the origin called unheard or unanswered.
+	// MostExcused is the most that one lacked in that way, and ExcusedForS the longest series of them.
+	Excused     int     `json:"excused,omitempty"`
+	MostExcused int     `json:"most_excused,omitempty"`
+	ExcusedForS float64 `json:"excused_for_s,omitempty"`
+}
+
+// ExcusedFigures returns the readings and the excuses of all the figures together.
+func (r *Report) ExcusedFigures() (all Figure) {
+	for _, f := range r.Figures {
+		all.AddExcuses(f)
+	}
+	return all
+}
+
+// AddExcuses takes in the readings and the excuses of another figure.
+func (f *Figure) AddExcuses(other Figure) {
+	f.Readings, f.Excused = f.Readings+other.Readings, f.Excused+other.Excused
+	f.MostExcused, f.ExcusedForS = max(f.MostExcused, other.MostExcused), max(f.ExcusedForS, other.ExcusedForS)
 }
 
 func (f Figure) String() string {

@@ -60,6 +60,12 @@ func (r *Report) figures() []figure {
 	rec := r.Recovery
 	add("recovery", "%.1f s after the last fault; %d behind and %d waiting at the end; last slow join at %.0f s",
 		rec.BackWithinS, rec.BehindAtEnd, rec.WaitingAtEnd, rec.LastSlowJoinS)
+	if f := r.ExcusedFigures(); f.Excused > 0 {
+		add("unheard", "%d of %d readings lacked people whom the origin had lost touch with: at most %d, and for %.1f s on end", f.Excused, f.Readings, f.MostExcused, f.ExcusedForS)
+	}
+	if r.CostlyEvictions > 0 {
+		add("evicted", "%d lost a second when they had to give their place to an orphan", r.CostlyEvictions)
+	}
 	if r.RSSMB != nil {
 		add("cost", "%.1f cores; a peer's memory p50 %.1f MB, max %.1f MB", r.CPUCores, r.RSSMB.P50, r.RSSMB.Max)
 	}

@@ -77,7 +77,7 @@ func TestTwoOriginsUnderRandomFaults(t *testing.T) {
 	skipUnderRace(t)
 	var known knownIssues
 	defer known.check(t)
-	err := RunRandom(t.Context(), scenario.RandomBackup, 2, 30, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+	err := RunRandom(t.Context(), judgingJoiners(scenario.RandomBackup), 2, 30, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if known.add(o); o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay --small=false --backup %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
@@ -89,7 +89,7 @@ func TestTwoOriginsUnderRandomFaults(t *testing.T) {
 
 // A viewer has yet to learn the new run's time, or joined during the split and has not heard that there are two origins.
 func TestAViewerRepeatsNothingBetweenOriginsWithWrongClocks(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 300446, 50, breachOf(check.WrongBytes))
+	seen := firstShowing(t, scenario.RandomBackup, 300446, 50, breachOf(check.WrongBytes), lateAfterFaults...)
 	if seen != nil {
 		t.Error(seen)
 	}

@@ -9,19 +9,7 @@ import (
 	"umbra/lab/check"
 	"umbra/lab/knownbug"
 	"umbra/lab/netmodel"
-	"umbra/lab/scenario"
 )
-
-// missOnAnySeed plays a few seeds, and returns the limits that were missed on the first that missed any.
-func missOnAnySeed(t *testing.T, s *scenario.Scenario, options Options) error {
-	for seed := range uint64(20) {
-		s.Seed = seed + 1
-		if r := play(t, s, options); len(r.Missed) > 0 {
-			return fmt.Errorf("seed %d: %v", s.Seed, r.Missed)
-		}
-	}
-	return nil
-}
 
 func (b buildings) firstMiss(t *testing.T) error {
 	return missOnAnySeed(t, b.scenario(t), Options{Workers: 1})

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 
+	"umbra/lab/check"
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -57,6 +59,40 @@ func TestClaims(t *testing.T) {
 			r.WriteSummary(t.Output())
 			if len(s.Expect) == 0 || len(r.Missed) > 0 || r.ViolationCount > 0 {
 				t.Errorf("%d violations, and of %d limits these were missed: %q", r.ViolationCount, len(s.Expect), r.Missed)
+			}
+		})
+	}
+}
+
+// The small picture is on by default, and these scenarios are written without it.
+func TestClaimsAboutPlacesHoldWithBothPictures(t *testing.T) {
+	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
+		t.Skip("SKIPPED: the claims need four cores, and neither -short nor -race")
+	}
+	t.Parallel()
+	for _, claim := range claims {
+		s := load(t, claim.scenario)
+		if s.Stream.SmallMbps != 0 || !s.CheckJoiners && s.Backup == nil {
+			continue
+		}
+		t.Run(claim.scenario, func(t *testing.T) {
+			t.Parallel()
+			s.Stream.SmallMbps, s.CheckJoiners = 0.3, true
+			if err := s.Scale(claim.scale); err != nil {
+				t.Fatal(err)
+			}
+			switch r := play(t, s, Options{Workers: 1}); claim.scenario {
+			case "few-liars":
+				breaksOnly(t, r, check.LostToJoiner)
+				knownbug.Open(t, "When room is short, even a few peers that lie about their slots can cost some viewers seconds.", missesWithin(t, r, "lost_admitted_share <= 0.003"))
+			case "sagging-relays":
+				breaksOnly(t, r)
+				knownbug.Open(t, "When many relays' lines sag or get busy at once, the viewers below them can lose seconds.", missesWithin(t, r, "lost_admitted_share <= 0.002"))
+			case "failover":
+				breaksOnly(t, r)
+				knownbug.Open(t, "With the small picture on and a takeover, 1 joiner in 100 can wait 10 s for the full picture, though there is room.", missesWithin(t, r, "lost_share <= 0.001", "join_s.p99 <= 15"))
+			default:
+				requireLimits(t, r)
 			}
 		})
 	}

@@ -25,8 +25,8 @@ crowd = [
 fault = [%[3]s]
 `
 
-func firstInSmallCrowd(t *testing.T, network, viewers, faults string, find func(*report.Report) any) error {
-	return firstShowing(t, smallCrowdOf(t, network, viewers, faults), 0, 400, find)
+func firstInSmallCrowd(t *testing.T, network, viewers, faults string, find func(*report.Report) any, known ...string) error {
+	return firstShowing(t, smallCrowdOf(t, network, viewers, faults), 0, 400, find, known...)
 }
 
 func smallCrowdOf(t *testing.T, network, viewers, faults string) func(uint64) *scenario.Scenario {
@@ -48,7 +48,7 @@ func lossAfterAdmission(r *report.Report) any {
 }
 
 func TestFarAndLossyLinesLoseNothing(t *testing.T) {
-	seen := firstInSmallCrowd(t, "rtt_ms = [600, 900], loss = 0.03", "", `{ at_s = 30, do = "vanish", who = "largest-subtree" }`, lossAfterAdmission)
+	seen := firstInSmallCrowd(t, "rtt_ms = [600, 900], loss = 0.03", "", `{ at_s = 30, do = "vanish", who = "largest-subtree" }`, lossAfterAdmission, NotBack)
 	knownbug.Open(t, "Where most round trips are over 600 ms and 3% of packets are lost, a relay's failure can cost viewers seconds.", seen)
 }
 
@@ -58,7 +58,7 @@ func TestBusyHouseholdsCostViewersNothing(t *testing.T) {
 		`{ at_s = 30, do = "compete", who = "largest-subtree", count = 8 }`,
 	} {
 		t.Run(fault, func(t *testing.T) {
-			seen := firstInSmallCrowd(t, "rtt_ms = [20, 160], loss = 0.002, queue_ms = 1000", "download_mbps = 20,", fault, lossAfterAdmission)
+			seen := firstInSmallCrowd(t, "rtt_ms = [20, 160], loss = 0.002, queue_ms = 1000", "download_mbps = 20,", fault, lossAfterAdmission, NotBack)
 			knownbug.Open(t, "When many relays' lines sag or get busy at once, the viewers below them can lose seconds.", seen)
 		})
 	}
@@ -69,9 +69,10 @@ func TestViewersBehindSymmetricNATsSurviveTheOpenRelays(t *testing.T) {
 	knownbug.Open(t, "When several open relays fail at once, viewers behind symmetric NATs can be left without a place.", seen)
 }
 
+// Some of these lines cannot carry the stream, so their viewers are never back.
 func TestViewersOnNarrowDownloadsNameTheirParents(t *testing.T) {
 	generate := smallCrowdOf(t, "rtt_ms = [20, 160], loss = 0.002, queue_ms = 1500", "download_mbps = [1.8, 3],", "")
-	if seen := firstShowing(t, generate, 0, 20, breachOf(check.TreeMisreported)); seen != nil {
+	if seen := firstShowing(t, generate, 0, 20, breachOf(check.TreeMisreported), NotBack); seen != nil {
 		t.Error(seen)
 	}
 }

@@ -15,6 +15,8 @@ var smallerClaims = map[string]func(*scenario.Scenario) error{
 	"alert-small":  func(s *scenario.Scenario) error { return s.Scale(0.03) },
 	"restart-rush": func(s *scenario.Scenario) error { return s.Scale(0.001) },
 	"school-lab":   func(s *scenario.Scenario) error { return s.Scale(0.5) },
+	"origin-sags":  func(s *scenario.Scenario) error { return s.Scale(0.07) },
+	"crowd-lab":    func(*scenario.Scenario) error { return nil },
 	"eclipse-failover": func(s *scenario.Scenario) error {
 		err := s.Scale(0.001)
 		s.Crowds[0].Count = 6 // the keepers
@@ -52,10 +54,10 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 }
 
 // tooCostly have limits that mean something only at their full size, which takes too long.
-var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush", "origin-sags"}
+var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-lab", "crowd-machines"}
+var targets = []string{"crowd", "crowd-machines", "public"}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte

@@ -29,6 +29,9 @@ func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	if t.Log(totals); totals.Played < leastPlayed {
 		t.Errorf("want at least %d chunks played", leastPlayed)
 	}
+	if totals.CostlyEvictions > seeds/10 {
+		t.Errorf("%d evictions cost a second", totals.CostlyEvictions)
+	}
 }
 
 func TestNoViewerOnAPoorLineLosesToAJoiner(t *testing.T) {

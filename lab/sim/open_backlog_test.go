@@ -23,7 +23,7 @@ func TestWaitingSecondsAreArchivedSoonAfterKeepersReturn(t *testing.T) {
 			return nil
 		}
 		return fmt.Sprintf("the seconds %v are not archived at %.0f s", r.UnarchivedChunks, r.DurationS)
-	})
+	}, lateAfterFaults...)
 	knownbug.Open(t, "After keepers restart and change address on lossy lines, seconds that wait on the origin's disk can stay unarchived for over half a minute.", seen)
 }
 
@@ -34,13 +34,13 @@ func TestFilesAreArchivedSoonOnLongLossyPaths(t *testing.T) {
 		if i < 0 || r.Archive.Unarchived == len(r.UnarchivedChunks) {
 			return nil
 		}
-		return r.Violations[i].Evidence
-	})
+		return r.Violations[i]
+	}, lateAfterFaults...)
 	knownbug.Open(t, "On long paths that lose 2% of packets, add can need a minute for a few MB, though the line has room.", seen)
 }
 
 // In this schedule, the last fault is over half a minute before the end.
 func TestABacklogIsArchivedSoonAfterOverlappingFaults(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 470179, 200, breachOf(LeftUnarchived))
+	seen := firstShowing(t, scenario.RandomBackup, 470179, 200, breachOf(LeftUnarchived), lateAfterFaults...)
 	knownbug.Open(t, "After overlapping faults, a few seconds or files can stay unarchived for over half a minute, though three hosts have room.", seen)
 }

@@ -2,30 +2,13 @@ package sim
 
 import (
 	"fmt"
-	"runtime"
 	"testing"
 
+	"umbra/lab/check"
 	"umbra/lab/knownbug"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
 )
-
-// firstMiss plays a scenario with all its limits on ten seeds, from the given one, and describes the first run that fails.
-// One seed would not do: any change to the tree moves a miss to another.
-func firstMiss(t *testing.T, name string, seed uint64) error {
-	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
-		t.Skip("SKIPPED: it needs four cores, and neither -short nor -race")
-	}
-	t.Parallel()
-	for i := range uint64(10) {
-		s := load(t, name)
-		s.Seed = seed + i
-		if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || len(r.Missed) > 0 {
-			return fmt.Errorf("umbra-lab sim scenarios/%s.toml --seed %d misses %q, and has the violations %v", name, s.Seed, r.Missed, r.Violations)
-		}
-	}
-	return nil
-}
 
 // The limits of relays-restart allow some loss.
 func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
@@ -53,6 +36,14 @@ func TestFewLiarsCostViewersNothing(t *testing.T) {
 	}
 }
 
+func TestFewLiarsCostViewersNothingOnAnySeed(t *testing.T) {
+	seen := firstShowing(t, func(uint64) *scenario.Scenario { return load(t, "few-liars") }, 0, 24, func(r *report.Report) any {
+		missesWithin(t, r, "lost_admitted <= 15")
+		return lossAfterAdmission(r)
+	})
+	knownbug.Open(t, "When room is short, even a few peers that lie about their slots can cost some viewers seconds.", seen)
+}
+
 func TestManyLiarsCostViewersNothing(t *testing.T) {
 	many := func(uint64) *scenario.Scenario {
 		s := load(t, "few-liars")
@@ -64,7 +55,7 @@ func TestManyLiarsCostViewersNothing(t *testing.T) {
 			return nil
 		}
 		return fmt.Sprint(r.LostAdmitted, " chunks are lost after admission")
-	})
+	}, check.LostToJoiner)
 	knownbug.Open(t, "When room is short, dozens of peers that lie about their slots can cost other viewers seconds.", seen)
 }
 
@@ -80,5 +71,14 @@ func TestLongStallsMeetsAllItsLimits(t *testing.T) {
 }
 
 func TestWeakFirstMeetsAllItsLimits(t *testing.T) {
-	knownbug.Open(t, "If weak relays join first and a rush follows, the tree is deeper and later than it should be.", firstMiss(t, "weak-first", 1))
+	skipUnderRace(t)
+	t.Parallel()
+	var seen error
+	s := load(t, "weak-first")
+	for s.Seed = 1; s.Seed <= 10 && seen == nil; s.Seed++ {
+		r := play(t, s, Options{Workers: 1})
+		breaksOnly(t, r)
+		seen = missesWithin(t, r, "depth.max <= 12", "lag_s.p99 <= 2")
+	}
+	knownbug.Open(t, "If weak relays join first and a rush follows, the tree is deeper and later than it should be.", seen)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"umbra/lab/check"
+	"umbra/lab/knownbug"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
 )
@@ -15,12 +16,15 @@ func offAirWithSmall(schedule uint64) *scenario.Scenario {
 }
 
 func TestABriefEndStaysOutOfTheReplayAfterARollback(t *testing.T) {
-	if seen := firstShowing(t, offAirWithSmall, 70245, 40, breachOf(check.OffAir)); seen != nil {
+	if seen := firstShowing(t, offAirWithSmall, 70245, 40, breachOf(check.OffAir), lateAfterFaults...); seen != nil {
 		t.Error(seen)
 	}
 }
 
-// Part of the audience is cut off for 7.3 s around the reopening, and may say "ended" for that long.
+// openAtAReopening are the known issues of schedule 70905.
+var openAtAReopening = append([]string{check.StaleReport, ReplayOmits}, lateAfterFaults...)
+
+// Part of the audience is cut off for 7.3 s around the reopening, and says "ended" for no longer than that. The next test demands the usual 3 s.
 func TestViewersHearOfAReopeningAtAFrozenOrigin(t *testing.T) {
 	seen := firstShowing(t, offAirWithSmall, 70905, 40, func(r *report.Report) any {
 		for _, v := range r.Violations {
@@ -31,8 +35,19 @@ func TestViewersHearOfAReopeningAtAFrozenOrigin(t *testing.T) {
 			}
 		}
 		return nil
-	})
+	}, openAtAReopening...)
 	if seen != nil {
 		t.Error(seen)
 	}
+}
+
+func TestViewersHearOfAReopeningWithinThreeSeconds(t *testing.T) {
+	seen := firstShowing(t, offAirWithSmall, 70905, 200, breachOf(check.StaleReport), openAtAReopening...)
+	knownbug.Open(t, "A viewer that is cut off before it has heard of a reopening says \"ended\" until it is back.", seen)
+}
+
+// The origin that reopens has lost its disk, and its clock is 45 s slow.
+func TestTheReplayHasTheFirstSecondAfterAReopening(t *testing.T) {
+	seen := firstShowing(t, offAirWithSmall, 70905, 200, breachOf(ReplayOmits), openAtAReopening...)
+	knownbug.Open(t, "If you reopen at an origin with a wrong clock while the one that ended the show is frozen, the replay can lack the seconds until the two meet.", seen)
 }

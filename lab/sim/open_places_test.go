@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
@@ -22,14 +21,22 @@ func TestTheOriginIsNotOverbookedBesideTheSmallPicture(t *testing.T) {
 }
 
 func TestNoChildIsSentAwayBesideAFreeSlot(t *testing.T) {
-	seen := firstShowing(t, linesWithSmall, 910666, 200, breachOf(invariant.SentAway))
+	seen := firstShowing(t, linesWithSmall, 910666, 200, breachOf(invariant.SentAway), check.LostToJoiner)
 	knownbug.Open(t, "After a failure, a viewer can in rare cases have to give up its place though a slot is free elsewhere.", seen)
+}
+
+func TestAViewerDrawsOnSeveralPeersOnlyForAMove(t *testing.T) {
+	seen := firstShowing(t, linesWithSmall, 76, 200, breachOf(check.TreeMisreported), openUnderRandomFaults...)
+	knownbug.Open(t, "On a poor line, a viewer can in rare cases draw its stream from several peers for 10 s or more.", seen)
 }
 
 func TestEveryoneIsBackSoonAfterASmallOriginWasThrottled(t *testing.T) {
 	seen := firstShowing(t, scenario.Random, 87, 200, breachOf(NotBack))
 	knownbug.Open(t, "After a small origin's line has sagged, joiners can wait for over 15 s beside free slots while the tree catches up.", seen)
 }
+
+// openInLargeCrowds are the violations that are known issues in a crowd of thousands that is short of room.
+var openInLargeCrowds = []string{check.LostToJoiner, invariant.SentAway}
 
 // firstShowingAtSize is firstShowing for a scenario that is too large for every run of the tests, or to be played on several seeds at once.
 func firstShowingAtSize(t *testing.T, s *scenario.Scenario, find func(*report.Report) any) error {
@@ -39,9 +46,8 @@ func firstShowingAtSize(t *testing.T, s *scenario.Scenario, find func(*report.Re
 	}
 	skipUnderRace(t)
 	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
-		found := find(play(t, s, Options{Workers: 2}))
-		if found != nil {
-			return fmt.Errorf("%s with --seed %d: %v", s.Name, s.Seed, found)
+		if seen := showing(t, play(t, s, Options{Workers: 2}), find, openInLargeCrowds); seen != nil {
+			return seen
 		}
 	}
 	return nil

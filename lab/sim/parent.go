@@ -16,7 +16,11 @@ type streamSecond struct {
 	parentHost      check.HostID
 	all, fromParent int32 // bytes
 	fromOthers      map[check.HostID]int32
+	helped          int8 // the seconds on end in which other senders made up the parent's share
 }
+
+// moveSeconds is how long senders beside the parent may make up its share: for a trial, and for what then still waits in two modems' queues.
+const moveSeconds = 5
 
 // watchStream begins the first second under a new parent.
 func (p *process) watchStream(second *streamSecond, parent identity.ID) {
@@ -35,7 +39,14 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 	}
 	if now := p.host.now; now >= second.until {
 		if now <= s.end {
-			s.checker.SawPicture(packet.Picture, p.id, second.until, int64(second.all), int64(second.fromParent+p.fromNamedOthers(node, second)))
+			named := second.fromParent
+			if check.SentEnough(int64(second.all), int64(named)) {
+				second.helped = 0
+			} else if second.helped < moveSeconds {
+				second.helped++
+				named += p.fromNamedOthers(node, second)
+			}
+			s.checker.SawPicture(packet.Picture, p.id, second.until, int64(second.all), int64(named))
 		}
 		second.until += (now - second.until).Truncate(time.Second) + time.Second
 		second.all, second.fromParent, second.fromOthers = 0, 0, nil

@@ -29,7 +29,15 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, plan := planned(t, crowd, 30)
-			compareWithPlan(t, plan.Counts, plan.Counts, playedCounts(t, s, crowd.Viewers))
+			played := playedCounts(t, s, crowd.Viewers)
+			if name != "short of upload" {
+				compareWithPlan(t, plan.Counts, plan.Counts, played)
+				return
+			}
+			if err := offPlan(t, plan.Counts, plan.Counts, played, 0.03); err != nil {
+				t.Error(err)
+			}
+			knownbug.Open(t, "For a crowd that is short of upload, the plan's counts can be off by a little over 2% of the crowd.", offPlan(t, plan.Counts, plan.Counts, played, planSlack))
 		})
 	}
 }
@@ -96,10 +104,18 @@ func playedCounts(t *testing.T, s *scenario.Scenario, viewers int) [3]float64 {
 	return [3]float64{all * (1 - r.LostShare), all * (r.LostShare - r.DarkShare), all * r.DarkShare}
 }
 
-// compareWithPlan demands that each count is between two planned ones, or within a tenth of that.
+// planSlack is the share of the crowd by which a low count may be off, since it is the difference of two high ones.
+const planSlack = 0.02
+
 func compareWithPlan(t *testing.T, a, b capacity.Counts, played [3]float64) {
-	// A low count is the difference of two high ones, so it may be off by 4% of the crowd.
-	floor := 0.04 * (played[0] + played[1] + played[2])
+	if err := offPlan(t, a, b, played, planSlack); err != nil {
+		t.Error(err)
+	}
+}
+
+// offPlan describes a count that is outside two planned ones, by over a tenth and by over a share of the crowd.
+func offPlan(t *testing.T, a, b capacity.Counts, played [3]float64, share float64) (off error) {
+	floor := share * (played[0] + played[1] + played[2])
 	for i, figure := range []struct {
 		name string
 		a, b int
@@ -107,9 +123,10 @@ func compareWithPlan(t *testing.T, a, b capacity.Counts, played [3]float64) {
 		least, most := float64(min(figure.a, figure.b)), float64(max(figure.a, figure.b))
 		t.Logf("%s picture: %.0f to %.0f planned, %.0f played", figure.name, least, most, played[i])
 		if max(least-played[i], played[i]-most) > max(0.1*played[i], floor) {
-			t.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
+			off = fmt.Errorf("the plan is off by over a tenth for those with %s picture", figure.name)
 		}
 	}
+	return off
 }
 
 // crowdsOf returns a scenario's crowds for a plan's. It has each kind of viewer in its exact number, so that only their uploads are drawn.

@@ -24,13 +24,7 @@ const TwoRuns = "two-runs-at-the-end"
 // 8 s of live 15 s after the faults and the churn had stopped. Capacity allows it,
 // and demanded is true, if the crowd was within 85% of the safe slots from then on.
 func DemandRecovery(s *scenario.Scenario, r *report.Report) (demanded bool) {
-	calm := r.Recovery.LastFaultS
-	if s.Churn != nil {
-		calm = max(calm, s.Churn.During[1])
-	}
-	for _, c := range s.Crowds {
-		calm = max(calm, c.Arrive[1])
-	}
+	calm := calmFrom(s, r)
 	if calm+recoveryLimit >= r.DurationS {
 		return false
 	}
@@ -57,6 +51,18 @@ func DemandRecovery(s *scenario.Scenario, r *report.Report) (demanded bool) {
 		})
 	}
 	return true
+}
+
+// calmFrom returns the second by which the faults, the churn and the arrivals had stopped.
+func calmFrom(s *scenario.Scenario, r *report.Report) float64 {
+	calm := r.Recovery.LastFaultS
+	if s.Churn != nil {
+		calm = max(calm, s.Churn.During[1])
+	}
+	for _, c := range s.Crowds {
+		calm = max(calm, c.Arrive[1])
+	}
+	return calm
 }
 
 // Outcome is the verdict on one random scenario.

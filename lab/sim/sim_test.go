@@ -111,7 +111,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 	// A schedule with a large file takes 50 times as long as most. Begun last, it would leave the other cores idle.
 	var schedules []*scenario.Scenario
 	for i := range uint64(runs) {
-		schedules = append(schedules, scenario.Random(first+i))
+		schedules = append(schedules, judgingJoiners(scenario.Random)(first+i))
 	}
 	slices.SortStableFunc(schedules, func(a, b *scenario.Scenario) int { return cmp.Compare(b.Duration, a.Duration) })
 	var known knownIssues

@@ -16,7 +16,7 @@ type Totals struct {
 	LostToJoiner, OtherViolations int
 	// These count chunks, all of which were owed.
 	Played, Lost, LostAdmitted, Dark int64
-	WronglyQueued                    int
+	WronglyQueued, CostlyEvictions   int
 	roomUsed                         float64
 }
 
@@ -36,13 +36,14 @@ func (t *Totals) Add(o Outcome) {
 	t.Played, t.Lost, t.LostAdmitted = t.Played+r.Owed-r.Lost, t.Lost+r.Lost, t.LostAdmitted+r.LostAdmitted
 	t.Dark += r.Dark
 	t.WronglyQueued += r.WronglyQueued
+	t.CostlyEvictions += r.CostlyEvictions
 	t.roomUsed += r.RoomUsed
 }
 
 func (t Totals) String() string {
 	return fmt.Sprintf("schedules: %d with lost-to-joiner, %d with other violations; capacity allowed recovery in %d\n"+
 		"chunks:    %d played, %d lost after admission, %d lost before it; %d in neither picture\n"+
-		"room:      %d viewers wrongly queued; mean room used %.3f",
+		"room:      %d viewers wrongly queued; %d evictions cost a second; mean room used %.3f",
 		t.LostToJoiner, t.OtherViolations, t.RecoveryDemanded, t.Played, t.LostAdmitted, t.Lost-t.LostAdmitted, t.Dark,
-		t.WronglyQueued, t.roomUsed/float64(max(t.Schedules, 1)))
+		t.WronglyQueued, t.CostlyEvictions, t.roomUsed/float64(max(t.Schedules, 1)))
 }
