@@ -86,3 +86,18 @@ func pauseOrigin(r run) {
 }
 
 func cutOffOrigin(r run) { r.Partition(at(30), []HostID{OriginHost}) }
+
+func TestReadingsThatNeedTheUnheardAreCounted(t *testing.T) {
+	r := newRun()
+	for range 10 {
+		r.watcher(58)
+	}
+	for i, shown := range []int{10, 6, 7, 10, 7} {
+		r.Console.SawFigure(0, at(float64(10+i)), Watching, shown)
+		r.Console.SawFigure(0, at(float64(10+i)), Unheard, 10-shown)
+	}
+	// One person is within the usual slack.
+	if f := r.finish().ExcusedFigures(); f.Excused != 3 || f.MostExcused != 3 || f.ExcusedForS != 2 {
+		t.Errorf("%d readings lacked up to %d for %.1f s; want 3, 3 and 2", f.Excused, f.MostExcused, f.ExcusedForS)
+	}
+}

@@ -31,3 +31,15 @@ func TestAnEvictionPassesOnlyIfNoOtherPlaceExisted(t *testing.T) {
 		t.Run(record.name, func(t *testing.T) { record.judge(t, newRun()) })
 	}
 }
+
+func TestOnlyEvictionsThatCostASecondAreCounted(t *testing.T) {
+	r := newRun()
+	relay, unharmed, harmed := r.watcher(58), r.watcher(58), r.watcher(19)
+	r.outage(harmed)
+	for _, child := range []ProcID{unharmed, harmed} {
+		r.Observe(Observation{Kind: SawEviction, Proc: relay, At: at(23), Child: child})
+	}
+	if costly := r.finish().CostlyEvictions; costly != 1 {
+		t.Errorf("%d are counted; want 1", costly)
+	}
+}
