@@ -16,6 +16,6 @@ func TestAFullOriginArchivesWhatWaitsOnItsDisk(t *testing.T) {
 			return nil
 		}
 		return fmt.Sprintf("the seconds %v are not archived at %.0f s", r.UnarchivedChunks, r.DurationS)
-	})
+	}, lateAfterFaults...)
 	knownbug.Open(t, "While viewers fill the origin's upload, seconds that wait on its disk can stay unarchived for over half a minute.", seen)
 }
