@@ -261,13 +261,9 @@ func (d *Downstream) DropAll(now unit.Instant) {
 // ArchiveShare returns what the archive may send now, out of an uplink of the given capacity: little
 // while slices are waiting or messages have filled a declared upload, and nearly all of it otherwise.
 func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
-	share, least := tuning.ArchiveFill, tuning.ArchiveTrickle
-	spent := d.node.Uplink.NearlySpent()
-	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) || spent {
+	share := tuning.ArchiveFill
+	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) || d.node.Uplink.NearlySpent() {
 		share = tuning.ArchiveFloor
 	}
-	if !spent {
-		least = max(least, d.node.ArchiveSlot())
-	}
-	return d.node.Uplink.BesideMessages(max(capacity.Times(share), least))
+	return d.node.Uplink.BesideMessages(max(capacity.Times(share), tuning.ArchiveTrickle, d.node.ArchiveSlot()))
 }
