@@ -601,3 +601,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stop gave up on waiting video after one stall of the disk, and exited with 0](stop-gave-up-after-one-stall.md)
 - [Viewers lost the announcement for a moment at a takeover](takeover-hid-the-announcement.md)
 - [An end that is heard of after the closing shrinks the closed show](late-end-shrinks-closed-show.md)
+- [A copy's doubt outlived an origin that had settled it](doubt-outlived-the-origin.md)

@@ -34,8 +34,9 @@ type Freshness struct {
 	firstSync       atomic.Int64 // of those since the last break
 	lastNews        atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
 	caughtUp        atomic.Bool
-	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
-	checkpointBytes atomic.Int64                               // of their file
+	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint]   // the origin's own
+	amended         atomic.Pointer[[]catalogue.SignedCheckpoint] // of its earlier runs
+	checkpointBytes atomic.Int64                                 // of their file
 
 	saving       sync.Mutex  // so that no older checkpoints replace the file
 	closingSaved atomic.Bool // the file says that the archive is closed
@@ -75,11 +76,19 @@ func (f *Freshness) saveClosing() error {
 
 // PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
 func (f *Freshness) PublishCheckpoint(c catalogue.Checkpoint) {
-	f.checkpoint.Store(new(f.SignCheckpoint(c)))
+	f.checkpoint.Store(new(f.signCheckpoint(c)))
 }
 
-// SignCheckpoint has an origin sign a checkpoint of any of its runs, and leaves it to gossip.
-func (f *Freshness) SignCheckpoint(c catalogue.Checkpoint) catalogue.SignedCheckpoint {
+// AmendCheckpoints has an origin sign checkpoints of its earlier runs again. They go out with its own.
+func (f *Freshness) AmendCheckpoints(points []catalogue.Checkpoint) {
+	var signed []catalogue.SignedCheckpoint
+	for _, c := range points {
+		signed = append(signed, f.signCheckpoint(c))
+	}
+	f.amended.Store(&signed)
+}
+
+func (f *Freshness) signCheckpoint(c catalogue.Checkpoint) catalogue.SignedCheckpoint {
 	signed := c.Sign(f.node.Key, codec.Encode)
 	f.node.Checkpoints.Add(f.node.Self, signed)
 	return signed

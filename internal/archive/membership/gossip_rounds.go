@@ -112,6 +112,9 @@ func (g *Gossip) exchange(ctx context.Context, with rpc.Contact, otherOrigin boo
 	if own := g.node.Freshness.checkpoint.Load(); own != nil {
 		request.Checkpoints = append(request.Checkpoints, *own)
 	}
+	if amended := g.node.Freshness.amended.Load(); amended != nil {
+		request.Checkpoints = append(request.Checkpoints, *amended...)
+	}
 	reply, key, err := rpc.Gossip.Ask(ctx, g.node.Endpoint, with, request)
 	if errors.Is(err, rpc.ErrUpgrade) {
 		g.node.toldToUpgrade.Store(int64(asked))

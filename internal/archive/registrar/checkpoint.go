@@ -29,6 +29,10 @@ type checkpointer struct {
 	unfinished   func() archived.Indexes
 	note         func() []byte
 
+	// doubtIsOut says that keepers may have a checkpoint with a doubt, and not the one that ends it.
+	doubtIsOut atomic.Bool
+	telling    sync.Mutex // held while they are told
+
 	mu     sync.Mutex
 	latest catalogue.Checkpoint
 	logs   uint64 // begun by this run
@@ -229,18 +233,8 @@ func (c *checkpointer) publish() {
 	c.node.Freshness.PublishCheckpoint(c.latest)
 	if unknownAfter == 0 {
 		c.takeBackDoubts()
-	}
-}
-
-// takeBackDoubts signs the checkpoints of earlier runs again without their doubt, which this run has settled. Readers can
-// otherwise tell that only from the dates, and those of this run may be the earlier ones. It needs the lock.
-func (c *checkpointer) takeBackDoubts() {
-	for _, earlier := range archived.Doubting(c.node.Checkpoints.All()) {
-		if c.latest.Paired && earlier.Machine != c.latest.Machine {
-			continue // that run may be the other origin's, which speaks for itself
-		}
-		earlier.Serial, earlier.UnknownAfter = earlier.Serial+1, 0
-		c.node.Freshness.SignCheckpoint(earlier)
+	} else if unknownAfter != beforeAll { // any earlier checkpoint settles that one
+		c.doubtIsOut.Store(true)
 	}
 }
 

@@ -28,6 +28,7 @@ func (r *Registrar) conclude(ctx context.Context, signed catalogue.Signed, e *ca
 	if hasQuorum(holders) {
 		r.noteUnwritten(signed.Position())
 		r.rememberEntry(signed.Position())
+		r.tellDoubtHasEnded(ctx, holders[0])
 	}
 	for round := 1; hasQuorum(holders) && round <= maxRounds; round++ {
 		asked := r.Now()
