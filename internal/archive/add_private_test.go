@@ -180,4 +180,5 @@ func TestAddFindsASecretLateInALargeZIP(t *testing.T) {
 	if got := paths(a.list(catalogue.Filter{})); err == nil || !slices.Equal(got, []string{"east/night/clean.zip"}) {
 		t.Errorf("add gives %v, and the archive has %q", err, got)
 	}
+	a.awaitState("safe") // a file that must not be archived is no debt
 }

@@ -105,6 +105,7 @@ type adder struct {
 	known        map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
 	registered   map[string]bool             // the names that this job has had an entry signed for
 	read         map[file]version            // the files that were found, and that this job has read
+	withSecret   map[file]bool               // those in which only the search of the whole file found one
 	searched     map[file]error              // what the search for secrets gave, for the files of the last scan
 	unread       int                         // files that a watch has yet to compare with the receipt
 	withdrawn    map[version]bool            // as the origin said when this job added them
@@ -140,8 +141,8 @@ func (j *AddJob) Check() (err error) {
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
-		searched: map[file]error{},
-		AddJob:   job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
+		searched: map[file]error{}, withSecret: map[file]bool{},
+		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
 		left: map[file]sighting{}, failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}

@@ -117,7 +117,7 @@ func (s *adder) owed() []sighting {
 			files = append(files, sighting{file: f})
 		}
 	}
-	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize || isSecret(s.searched[w.file]) })
+	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize || s.withSecret[w.file] })
 }
 
 // owedFiles returns the largest of those.

@@ -7,7 +7,6 @@ import (
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/upload"
-	"umbra/internal/base/secret"
 )
 
 func TestAWatchSaysThatNothingIsLeftOnlyOnceItsScanHasEnded(t *testing.T) {
@@ -30,7 +29,7 @@ func TestAWatchSaysThatNothingIsLeftOnlyOnceItsScanHasEnded(t *testing.T) {
 
 func TestAFileWithASecretIsNoDebt(t *testing.T) {
 	s, f := newAdder(t.Context(), AddJob{}, new(Receipt), func(AddEvent) {}), file{name: "night.tgz"}
-	s.searched = map[file]error{f: *new(secret.Found)}
+	s.withSecret[f] = true
 	s.failed[f], s.failed[file{name: "open.ser"}] = time.Now(), time.Now()
 	if owed := s.owed(); len(owed) != 1 || owed[0].name != "open.ser" {
 		t.Errorf("it owes %+v", owed)

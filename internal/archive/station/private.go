@@ -64,6 +64,8 @@ func (s *adder) checkContent(ctx context.Context, f file) error {
 	defer s.mu.Unlock()
 	if err == nil {
 		s.searched[f] = nil
+	} else if isSecret(err) {
+		s.withSecret[f] = true
 	}
 	return err
 }
