@@ -9,6 +9,6 @@ import (
 
 func TestTheConsolesCountsAreRightWithTwoOrigins(t *testing.T) {
 	withSmall := func(schedule uint64) *scenario.Scenario { return scenario.WithSmall(scenario.RandomBackup(schedule)) }
-	seen := firstShowing(t, withSmall, 79, 60, wrongCountOfPeople, lateAfterFaults...)
+	seen := firstShowing(t, withSmall, 93, 60, wrongCountOfPeople, lateAfterFaults...)
 	knownbug.Open(t, "With two origins and several faults, a figure on the console can be wrong or missing for some seconds.", seen)
 }
