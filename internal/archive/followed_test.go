@@ -1,9 +1,12 @@
 package archive_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
@@ -48,4 +51,21 @@ func TestCloseShutsOutNoSecondThatOnlyTheBackupHas(t *testing.T) {
 	backup.start()
 	s.await("the archive is closed", func() bool { return s.closeArchive() == nil })
 	s.expect(s.freshLink(), item, data)
+}
+
+func TestASecondThatTheBackupSuppliedIsNoLoss(t *testing.T) {
+	s := newSwarm(t, 0)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe}, [][]byte{noise(5000)})
+	s.origin.origin.Save(c)
+	name := catalogue.ChunkName(c.Run, c.Seq)
+	file := filepath.Join(s.origin.cfg.Dir, archive.Folder, "spool", name)
+	s.await("its file is damaged", func() bool { return os.Truncate(file, 100) == nil })
+	s.origin.origin.Chunk(c)
+	backup.origin.Follow(c)
+	s.await("it waits or is lost", func() bool { return s.origin.origin.Status().Origin.State != "safe" })
+	s.addThreeKeepers()
+	s.archived(catalogue.Stream + "/" + name)
+	s.awaitState("safe")
 }

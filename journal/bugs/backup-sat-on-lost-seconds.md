@@ -11,3 +11,6 @@
 **Test.** TestABackupArchivesASecondThatTheFirstOriginNoLongerHas, TestCloseShutsOutNoSecondThatOnlyTheBackupHas
 
 **Cost.** A second that the first origin holds only in memory for over 3 s may get an entry from both. `close` can take about a second longer after a restart.
+
+A later outside test found that both consoles still said `lost` once the backup had supplied the damaged seconds. An origin in its first run never looked
+for them in the catalogue. It now does so if it has a partner (TestASecondThatTheBackupSuppliedIsNoLoss).

@@ -45,7 +45,7 @@ func (s *stream) salvage(ctx context.Context) {
 			term, wanted = now, true
 			clear(answered)
 		}
-		if s.Mux.Standby.Load() && tick%lookupTicks == 1 {
+		if (s.Mux.Standby.Load() || !wanted && s.checkpointer.isPaired()) && tick%lookupTicks == 1 { // the other origin may have archived them
 			s.forgetArchived()
 		}
 		if !wanted || s.Mux.Standby.Load() {
