@@ -23,10 +23,11 @@ The first pass called seed 70197 and the thin lines regressions. The release is 
 ## The testers
 
 Three testers found 16 bugs, two of them regressions of the first pass. Four more read and attacked the fixes, and made 16 finds, about half of them new faults.
-The last three commits to the product came after them.
+A fifth read and tried the last three commits to the product, and found no fault.
 
 Somebody who wrote no fix checked the clients' record at a71c9b33, against 114 of the 237 promises. No run of six lost confirmed data or gave wrong bytes.
 Four were right. In two, gateways listed one segment differently, and in one of those the console showed six keepers of five for under a second.
+That fifth tester repeated the check at 25d51cc6, after the last fix. Two of three runs were right, and none lost confirmed data. In the one with wrong clocks, a sender held 16 s for three minutes. That is not traced.
 
 ## Tests and checkers that changed
 
