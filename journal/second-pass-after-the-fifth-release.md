@@ -45,3 +45,8 @@ The search for a wrong count with two origins plays schedule 93, since 79 no lon
 These are stricter: the simulator's searches and sweeps, `weak-first`, the plan, the counts of people, changes of picture, and the seeded test of numbered frames. About a dozen expected failures became assertions.
 
 Seven new tests were not seen to fail without their fixes: those of two clock bugs, `--from`, the Archive card, `not-wanted/` and two false debts. Nor was the one about thanking phones.
+
+## The outside scripts
+
+At 25d51cc6 the whole test run passed, and so did 181 of the 183 outside scripts that were run. One failure is the old secrets through a tunnel.
+In the other, joiners on one line darkened a watcher. That showed in 1 of 9 runs, and in 1 of 8 before this pass.
