@@ -182,3 +182,23 @@ func TestAddFindsASecretLateInALargeZIP(t *testing.T) {
 	}
 	a.awaitState("safe") // a file that must not be archived is no debt
 }
+
+func TestAddTakesAFileThatItCannotSearchOnlyWhenToldTo(t *testing.T) {
+	a := newAdder(t)
+	night := frames(t, map[string][]byte{"frame.raw": []byte("pixels"), "cut.zip": []byte("PK\x03\x04 and no index")})
+	job := station.AddJob{Paths: []string{night}}
+	if names, err := planned(t, job); err == nil || !slices.Equal(names, []string{"night/frame.raw"}) {
+		t.Errorf("a dry run plans %q, and gives %v", names, err)
+	}
+	job.Receipt = a.receipt
+	err := a.addAs(t.Context(), a.authority(), job, ignore)
+	if got := paths(a.list(catalogue.Filter{})); err == nil || !slices.Equal(got, []string{"east/night/frame.raw"}) {
+		t.Errorf("add gives %v, and the archive has %q", err, got)
+	}
+	job.IncludeUnsearched = true
+	must(t, a.addAs(t.Context(), a.authority(), job, ignore))
+	if got := paths(a.list(catalogue.Filter{})); len(got) != 2 {
+		t.Errorf("with the flag the archive has %q", got)
+	}
+	a.awaitState("safe")
+}

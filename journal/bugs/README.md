@@ -7,6 +7,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` stood idle for minutes while it replaced a holder](add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](add-inode-reuse.md)
 - [`add` left out a folder that was renamed while it listed, and exited with 0](add-misses-folder-renamed-in-scan.md)
+- [`add` called a file harmless when it could not unpack it](add-clears-what-it-cannot-unpack.md)
 - [`add` published a secret in an xz file, or late in a large ZIP file](add-publishes-packed-secrets.md)
 - [`add` published settings and scripts with the pass, the stream key or the token](add-publishes-scripts.md)
 - [`add` published keys and tokens](add-publishes-secrets.md)

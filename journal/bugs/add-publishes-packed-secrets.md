@@ -16,4 +16,4 @@ All formats go through one function, so each may lie in any other.
 **What a test of this fix found.** The search no longer knew a file of `zip -s`, and did not know one of `pzstd`. TestASecretIsFoundBehindAPackersPreamble covers both.
 Each scan also spent 32 ms on every bzip2 file, even one that was archived. Those now wait for their turn, as TestAQuickSearchUnpacksNoBzip2 shows.
 
-**Still open.** Files of `zstd --long=31`, `xz --delta`, `zip -Z bzip2` and `tar --format=v7` are not unpacked. No fix has been tried. Refusing them needs a flag as the way out.
+Files with rare options still passed, which has [its own entry](add-clears-what-it-cannot-unpack.md).

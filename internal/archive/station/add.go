@@ -46,6 +46,8 @@ type AddJob struct {
 	// Exclude are patterns for the files and folders to leave out. Hidden ones are too, unless IncludeHidden is set.
 	Exclude       []string
 	IncludeHidden bool
+	// IncludeUnsearched adds packed files that cannot be searched for secrets. They fail otherwise.
+	IncludeUnsearched bool
 	// MaxUpload limits the rate of sending, unless it is zero.
 	MaxUpload unit.Rate
 	// Yield slows down for other traffic on the line. The origin needs none: its socket puts the stream first.

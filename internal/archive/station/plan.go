@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"umbra/internal/base/secret"
 )
 
 // Plan reports what Add would do with a job. It calls nobody and writes nothing.
@@ -47,7 +49,7 @@ func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
 		for _, f := range sameName {
 			event := AddEvent{Event: "unchanged", Item: s.item(f.name), Size: &f.size, Time: new(time.Unix(0, f.listedTime()).UTC())}
 			if slices.Contains(left, f) {
-				if err := s.checkContent(ctx, f); isSecret(err) {
+				if err := s.checkContent(ctx, f); isSecret(err) || errors.Is(err, secret.ErrUnopened) {
 					s.fail(f, err)
 					continue
 				}

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,7 +49,7 @@ func (s *adder) checkStart(f file) error {
 	s.mu.Lock()
 	outcome, searched := s.searched[f]
 	s.mu.Unlock()
-	if searched && (outcome == nil || outcome == secret.ErrUnfinished) {
+	if searched && (outcome == nil || outcome == secret.ErrUnfinished || outcome == secret.ErrUnopened) {
 		return outcome
 	}
 	return secret.CheckStart(f.path)
@@ -62,12 +63,18 @@ func (s *adder) checkContent(ctx context.Context, f file) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
-		s.searched[f] = nil
+	if err == nil || err == secret.ErrUnopened {
+		s.searched[f] = err
 	} else if isSecret(err) {
 		s.withSecret[f] = true
 	}
-	return err
+	switch {
+	case err != secret.ErrUnopened:
+		return err
+	case s.IncludeUnsearched:
+		return nil
+	}
+	return fmt.Errorf("%w. If it holds no key, token or log of umbra's, give --include-unsearched", err)
 }
 
 func isSecret(err error) bool { return errors.As(err, new(secret.Found)) }

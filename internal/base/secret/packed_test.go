@@ -5,8 +5,10 @@ import (
 	"archive/zip"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,8 +17,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
-
-	"umbra/lab/knownbug"
 )
 
 const keyLine = "key=" + made + "\n"
@@ -119,20 +119,83 @@ func TestAQuickSearchUnpacksNoBzip2(t *testing.T) {
 	}
 }
 
-func TestASecretIsFoundInZstdWithAWindowOfTwoGibibytes(t *testing.T) {
+// longLog has its key beyond the part of a file that is searched without unpacking it.
+var longLog = strings.Repeat("a line\n", 4*headBytes) + strings.Repeat(keyLine, 10)
+
+// zipWithOddMember begins with a member that has this header and content that is not its own.
+func zipWithOddMember(header zip.FileHeader, next string) string {
 	var out strings.Builder
-	w, _ := zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1))
-	io.WriteString(w, strings.Repeat("a line\n", 4*headBytes)+strings.Repeat(keyLine, 10))
+	w := zip.NewWriter(&out)
+	header.Name, header.CompressedSize64, header.UncompressedSize64 = "odd", 4, 100
+	member, _ := w.CreateRaw(&header)
+	io.WriteString(member, "\xff\xff\xff\xff")
+	member, _ = w.Create("next")
+	io.WriteString(member, next)
 	w.Close()
-	packed := []byte(out.String())
-	if !holdsSecret(t, string(packed)) {
-		t.Fatal("it is missed with the usual window too")
-	}
+	return out.String()
+}
+
+func TestAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
+	var streamed strings.Builder
+	w, _ := zstd.NewWriter(&streamed, zstd.WithEncoderConcurrency(1))
+	io.WriteString(w, longLog)
+	w.Close()
+	hugeWindow := []byte(streamed.String())
 	const windowAt, twoGibibytes = 5, (31 - 10) << 3
-	packed[windowAt] = twoGibibytes
-	var seen error
-	if !holdsSecret(t, string(packed)) {
-		seen = errors.New("the file passes for a damaged one")
+	hugeWindow[windowAt] = twoGibibytes
+
+	otherFilter := []byte(xzOf(longLog))
+	const blockAt, filterAt, delta = 12, 2, 3
+	block := otherFilter[blockAt:][:4*otherFilter[blockAt]+4]
+	block[filterAt] = delta
+	binary.LittleEndian.PutUint32(block[len(block)-4:], crc32.ChecksumIEEE(block[:len(block)-4]))
+
+	const deflate64, methodBzip2 = 9, 12
+	zipped := zipOf(longLog)
+	for name, packed := range map[string]string{
+		"zstd --long=31":                 string(hugeWindow),
+		"xz --delta":                     string(otherFilter),
+		"zip -Z bzip2":                   zipWithOddMember(zip.FileHeader{Method: methodBzip2}, ""),
+		"a large ZIP file of Windows":    zipWithOddMember(zip.FileHeader{Method: deflate64}, ""),
+		"a damaged member":               zipWithOddMember(zip.FileHeader{Method: zip.Deflate}, ""),
+		"a ZIP file without its index":   zipped[:len(zipped)-30],
+		"a tar file with a bad header":   strings.TrimRight(tarOf(""), "\x00") + strings.Repeat("\x01", headBytes) + tarOf(keyLine),
+		"five layers":                    xzOf(zstdOf(xzOf(zstdOf(zipped)))),
+		"a rare packing in a common one": zipOf("", string(hugeWindow)),
+	} {
+		if err := checkText(t, packed); err != ErrUnopened {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
-	knownbug.Open(t, "`add` publishes a secret in a file that was packed with rare options.", seen)
+	if !holdsSecret(t, zipWithOddMember(zip.FileHeader{Method: deflate64}, longLog)) {
+		t.Error("a member that cannot be unpacked hides the next one's secret")
+	}
+	if holdsSecret(t, zipWithOddMember(zip.FileHeader{Method: zip.Deflate, Flags: 1}, "")) {
+		t.Error("an encrypted member was taken for a secret")
+	}
+}
+
+func TestASecretIsFoundInTheOldestFormatOfTar(t *testing.T) {
+	packed := []byte(tarOf(longLog))
+	const sumAt, sumEnd, magicAt, headerBytes = 148, 156, 257, 512
+	clear(packed[magicAt:headerBytes])
+	copy(packed[sumAt:sumEnd], "        ")
+	sum := 0
+	for _, b := range packed[:headerBytes] {
+		sum += int(b)
+	}
+	copy(packed[sumAt:], fmt.Sprintf("%06o\x00", sum))
+	if !holdsSecret(t, string(packed)) {
+		t.Error("it was missed")
+	}
+}
+
+func TestAFolderWithAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
+	folder, zipped := t.TempDir(), zipOf(longLog)
+	if err := os.WriteFile(filepath.Join(folder, "logs.zip"), []byte(zipped[:len(zipped)-30]), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckFolder(t.Context(), folder); !errors.Is(err, ErrUnopened) {
+		t.Errorf("it gives %v", err)
+	}
 }

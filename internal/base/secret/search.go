@@ -35,7 +35,10 @@ const (
 // ErrUnfinished says that CheckStart has found nothing, and that the file needs CheckFile.
 var ErrUnfinished = errors.New("only its start has been searched")
 
-// CheckFile fails with Found if a file holds a secret, and with the cause if it cannot be read.
+// ErrUnopened says that no secret was found, but that some of a packed file could not be unpacked.
+var ErrUnopened = errors.New("it cannot be searched for secrets, since it is damaged, packed with rare options, or packed too deeply")
+
+// CheckFile fails with Found if a file holds a secret, with ErrUnopened if it may, and with the cause if it cannot be read.
 // It unpacks all of a packed file, which can take minutes.
 func CheckFile(ctx context.Context, path string) error { return check(ctx, path, math.MaxInt64) }
 
@@ -54,15 +57,19 @@ func check(ctx context.Context, path string, limit int64) error {
 	}
 	s := &search{ctx: ctx, file: file, left: limit}
 	s.read(io.NewSectionReader(s, 0, info.Size()), mostLayers)
+	if s.unopened {
+		s.stop(ErrUnopened)
+	}
 	return s.outcome
 }
 
-// search looks through one file. It passes over packed data that is damaged, since that is no reason to keep the file out.
+// search looks through one file. It goes on past what it cannot unpack, since the rest may hold a secret.
 type search struct {
-	ctx     context.Context
-	file    *os.File
-	left    int64 // bytes that it may still read, in all layers
-	outcome error // the first reason to stop
+	ctx      context.Context
+	file     *os.File
+	left     int64 // bytes that it may still read, in all layers
+	outcome  error // the first reason to stop
+	unopened bool  // something could not be unpacked
 }
 
 func (s *search) stop(reason error) {
@@ -95,27 +102,32 @@ func (l layer) Read(p []byte) (int, error) {
 	}
 	n, err := l.stream.Read(p)
 	l.left -= int64(n)
+	l.opens(err)
 	return n, err
 }
 
 // read searches a stream, and so many layers of what it has packed.
 func (s *search) read(stream io.Reader, layers int) {
+	if layers < 0 {
+		s.unopened = true
+		return
+	}
 	start, _ := io.ReadAll(io.LimitReader(layer{s, stream}, headBytes))
 	whole := bufio.NewReader(io.MultiReader(bytes.NewReader(start), layer{s, stream}))
 	text, _, _ := transform.Bytes(decoder(), start)
 	s.look(text)
-	begins := func(magic string) bool { return layers > 0 && bytes.HasPrefix(start, []byte(magic)) }
+	begins := func(magic string) bool { return bytes.HasPrefix(start, []byte(magic)) }
 	switch {
-	case begins("\x1f\x8b"):
-		if unpacked, err := gzip.NewReader(whole); err == nil {
+	case begins("\x1f\x8b\x08"):
+		if unpacked, err := gzip.NewReader(whole); s.opens(err) {
 			s.read(unpacked, layers-1)
 		}
 	case begins("\xfd7zXZ\x00"):
-		if unpacked, err := xz.NewReader(whole); err == nil {
+		if unpacked, err := xz.NewReader(whole); s.opens(err) {
 			s.read(unpacked, layers-1)
 		}
 	case begins("\x28\xb5\x2f\xfd"), begins("\x50\x2a\x4d\x18"): // pzstd begins with a frame to skip
-		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); err == nil {
+		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); s.opens(err) {
 			defer unpacked.Close()
 			s.read(unpacked, layers-1)
 		}
@@ -130,9 +142,9 @@ func (s *search) read(stream io.Reader, layers int) {
 			content = io.NewSectionReader(bytes.NewReader(held), 0, int64(len(held)))
 		}
 		s.readZIP(content, layers-1)
-	case layers > 0 && len(start) > 262 && string(start[257:262]) == "ustar":
+	case isTar(start):
 		members := tar.NewReader(whole)
-		for _, err := members.Next(); err == nil; _, err = members.Next() {
+		for _, err := members.Next(); s.opens(err); _, err = members.Next() {
 			s.read(members, layers-1)
 		}
 	case len(start) == headBytes && isText(text):
@@ -140,10 +152,36 @@ func (s *search) read(stream io.Reader, layers int) {
 	}
 }
 
+// opens reports whether a step of unpacking has worked. Any failure leaves something unsearched,
+// except at the end of the data: nobody can unpack more of a file that was cut short.
+func (s *search) opens(err error) bool {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		s.unopened = true
+	}
+	return err == nil
+}
+
+// isTar also knows the oldest format, which has no magic but a checksum.
+func isTar(start []byte) bool {
+	if len(start) > 262 && string(start[257:262]) == "ustar" {
+		return true
+	}
+	_, err := tar.NewReader(bytes.NewReader(start)).Next()
+	return err == nil
+}
+
 func (s *search) readZIP(content *io.SectionReader, layers int) {
+	const encrypted = 1 // a flag of a member, which publishes nothing
 	members, _ := zip.NewReader(content, content.Size())
-	for i := 0; members != nil && i < len(members.File) && s.outcome == nil; i++ {
-		if member, err := members.File[i].Open(); err == nil {
+	if members == nil {
+		s.unopened = true // its members can be salvaged without the index at its end
+		return
+	}
+	for _, packed := range members.File {
+		if s.outcome != nil || packed.Flags&encrypted != 0 {
+			continue
+		}
+		if member, err := packed.Open(); s.opens(err) {
 			s.read(member, layers)
 			member.Close()
 		}

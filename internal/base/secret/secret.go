@@ -78,7 +78,7 @@ type Found string
 
 func (f Found) Error() string { return "it holds " + string(f) }
 
-// CheckFolder fails, naming the file, if a folder or one below it has a secret. It passes
+// CheckFolder fails, naming the file, if a folder or one below it has or may have a secret. It passes
 // over what it cannot read, since the same user cannot publish that either.
 func CheckFolder(ctx context.Context, path string) error {
 	return fs.WalkDir(os.DirFS(path), ".", func(name string, _ fs.DirEntry, _ error) error {
@@ -86,8 +86,8 @@ func CheckFolder(ctx context.Context, path string) error {
 		if info, err := os.Stat(at); err != nil || !info.Mode().IsRegular() {
 			return nil
 		}
-		if found, ok := errors.AsType[Found](CheckFile(ctx, at)); ok {
-			return fmt.Errorf("%s: %w", at, found)
+		if err := CheckFile(ctx, at); errors.As(err, new(Found)) || err == ErrUnopened {
+			return fmt.Errorf("%s: %w", at, err)
 		}
 		return ctx.Err()
 	})

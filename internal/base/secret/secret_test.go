@@ -12,12 +12,16 @@ import (
 	"testing"
 )
 
-func holdsSecret(t *testing.T, content string) bool {
+func checkText(t *testing.T, content string) error {
 	path := filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := CheckFile(t.Context(), path)
+	return CheckFile(t.Context(), path)
+}
+
+func holdsSecret(t *testing.T, content string) bool {
+	err := checkText(t, content)
 	if err != nil && !errors.As(err, new(Found)) {
 		t.Fatal(err)
 	}
@@ -97,7 +101,7 @@ func TestASecretIsFoundLateInALogAndInACompressedOne(t *testing.T) {
 				t.Errorf("%s: wrong about a key after %d bytes", name, before)
 			}
 		}
-		if packed := pack(strings.Repeat("a line\n", 100)); holdsSecret(t, packed[:len(packed)/2]) {
+		if packed := pack(strings.Repeat("a line\n", 100)); errors.As(checkText(t, packed[:len(packed)/2]), new(Found)) {
 			t.Errorf("%s: a file that was cut short was taken for a secret", name)
 		}
 	}
