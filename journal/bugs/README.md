@@ -4,10 +4,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [An origin that had missed a raise of the rate dropped two seconds in three](absent-origin-rolls-back-rate.md)
 - [`add` costs a live feed frames if its keyframes almost fill the modem's queue](add-beside-large-keyframes.md)
+- [`add` called a file harmless when it could not unpack it](add-clears-what-it-cannot-unpack.md)
 - [`add` stood idle for minutes while it replaced a holder](add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](add-inode-reuse.md)
 - [`add` left out a folder that was renamed while it listed, and exited with 0](add-misses-folder-renamed-in-scan.md)
-- [`add` called a file harmless when it could not unpack it](add-clears-what-it-cannot-unpack.md)
 - [`add` published a secret in an xz file, or late in a large ZIP file](add-publishes-packed-secrets.md)
 - [`add` published settings and scripts with the pass, the stream key or the token](add-publishes-scripts.md)
 - [`add` published keys and tokens](add-publishes-secrets.md)
@@ -23,6 +23,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [Firefox missed pictures in the replay of a slow camera with B-frames](firefox-drops-slow-b-frames.md)
+- [A request whose body never came held its connection for good](missing-body-holds-connection.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
 - [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)

@@ -21,7 +21,7 @@ const (
 	maxConnections  = 1024 // enough for a school's screens, with several connections each
 	maxHeaderBytes  = 16 << 10
 	maxControlBytes = 64 << 10
-	headerTimeout   = 10 * time.Second
+	requestTimeout  = 10 * time.Second
 	idleTimeout     = time.Minute
 	// closeGrace gives a control that ends the process time to send its reply.
 	closeGrace = 100 * time.Millisecond
@@ -54,13 +54,14 @@ func (s *Server) SharedURL() string {
 	return "http://" + ownaddr.Shared(s.listener.Addr()).String()
 }
 
-// Guarded adds a route that only those whom the guard admits may use.
+// Guarded adds a route that only those whom the guard admits may use. Their bodies may take any time, as a source's does.
 func (s *Server) Guarded(pattern string, handler http.Handler) {
 	s.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if refusal := s.guard(r); refusal != nil {
 			refusal.write(w)
 			return
 		}
+		http.NewResponseController(w).SetReadDeadline(time.Time{})
 		handler.ServeHTTP(w, r)
 	})
 }
@@ -142,11 +143,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			connOf(r).requests++
+			if r.Body != http.NoBody { // the server waits for it even if the handler does not
+				http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout))
+			}
 			handler.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withConn,
-		ReadHeaderTimeout: headerTimeout,
+		ReadHeaderTimeout: requestTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
