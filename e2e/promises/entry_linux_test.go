@@ -95,8 +95,12 @@ func TestAShortageBehindEntryPeersCostsThoseWatchingNothing(t *testing.T) {
 	s.storm(*faultFor/3, victims, kill, quit)
 	acting, _ := s.settle()
 	t.Logf("%5.1f s: %s is killed", s.now().Seconds(), acting.name)
+	death := s.now()
 	s.stop(acting, syscall.SIGKILL)
 	s.storm(*faultFor/3, victims, kill, quit)
 	time.Sleep(liveLimit)
-	s.judge(s.judgeShortage)
+	s.judge(func(v *verdict) {
+		s.judgeShortage(v)
+		s.judgeSmallKeptAcross(v, death)
+	})
 }

@@ -87,11 +87,21 @@ func (l *life) wanted() *life {
 }
 
 // judgeSmallKept holds those who have been given the small picture to promise 4.
-func (r *record) judgeSmallKept(v *verdict) {
+func (r *record) judgeSmallKept(v *verdict) { r.judgeSmallKeptIn(v, span{0, r.end}) }
+
+// judgeSmallKeptAcross leaves out the two chunks before an origin's death. It may not have made their small ones, which is
+// the known issue that TestATakeoverCostsTheSmallPictureNoSecond shows.
+func (r *record) judgeSmallKeptAcross(v *verdict, death time.Duration) {
+	r.judgeSmallKeptIn(v, span{0, death - 2*time.Second + liveLimit}, span{death, r.end})
+}
+
+func (r *record) judgeSmallKeptIn(v *verdict, spans ...span) {
 	var judged int
 	for _, l := range r.viewers() {
 		if l.inSmall().admitted()+liveLimit < min(l.to, r.end) {
-			r.judgeKept(v, l.onScreen())
+			for _, during := range spans {
+				r.judgeKeptIn(v, l.onScreen(), during)
+			}
 			judged++
 		}
 	}
