@@ -604,3 +604,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Viewers lost the announcement for a moment at a takeover](takeover-hid-the-announcement.md)
 - [An end that is heard of after the closing shrinks the closed show](late-end-shrinks-closed-show.md)
 - [A copy's doubt outlived an origin that had settled it](doubt-outlived-the-origin.md)
+- [A viewer played a second twice after it had waited in vain for an origin's time](second-twice-after-waiting-for-the-time.md)
+- [A viewer said "live" while its small picture's next second waited behind a gap](small-second-waits-behind-a-gap.md)

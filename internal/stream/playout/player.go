@@ -73,7 +73,7 @@ type Player struct {
 	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
 	begins    []unit.Instant // what Began was for each of the last chunks
-	newRunAt  unit.Instant   // when the first slice of the present clock came
+	newRunAt  unit.Instant   // the time in the first slice that came on the present clock
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -196,7 +196,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	p.KeepNotes(s)
 	p.offAir.note(s)
 	if s.Run != p.Clock.stream.run {
-		p.newRunAt = now
+		p.newRunAt = s.Time
 	}
 	restarted, lastSigned := !p.TwoOrigins && p.Store.tip != nil && s.Run != p.Clock.stream.run, now.Add(-p.Lateness(now))
 	if p.Clock.noteSlice(now, s.Time, s.Run); restarted {
@@ -243,7 +243,7 @@ func (p *Player) playWhole(now unit.Instant) {
 	if p.next = max(p.next, p.Store.base); p.holdsBack(now) {
 		return
 	}
-	for ; p.next < p.Store.head && !p.awaitsTime(now, p.Store.tip); p.next++ {
+	for ; p.next < p.Store.head && !p.awaitsTime(p.Store.tip); p.next++ {
 		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
 			p.play(now, s)
 		}
@@ -264,15 +264,15 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 	return held
 }
 
-// mayOverlap reports whether a slice's run may hold seconds that the viewer has had. A run on another clock can only if there are two origins, and only in its first seconds here.
-func (p *Player) mayOverlap(now unit.Instant, s *chunk.Slice) bool {
+// mayOverlap reports whether a slice's run may hold seconds that the viewer has had. A run on another clock can only if there are two origins, and only in the first seconds that it has brought.
+func (p *Player) mayOverlap(s *chunk.Slice) bool {
 	twoOrigins := p.TwoOrigins || !chunk.SameOrigin(p.Played, s.Seq)
-	return p.Admitted() && (s.Run == p.run || twoOrigins && now.Sub(p.newRunAt) <= MaxLag)
+	return p.Admitted() && (s.Run == p.run || twoOrigins && s.Time.Sub(p.newRunAt) <= MaxLag)
 }
 
 // awaitsTime reports whether a slice's chunk must wait until its run has told the time. Only that shows whether it is older than what was played.
-func (p *Player) awaitsTime(now unit.Instant, s *chunk.Slice) bool {
-	return s.Run != p.run && s.Run != p.Clock.Run && p.mayOverlap(now, s)
+func (p *Player) awaitsTime(s *chunk.Slice) bool {
+	return s.Run != p.run && s.Run != p.Clock.Run && p.mayOverlap(s)
 }
 
 // isPast reports whether the viewer has already got further into the source than a chunk, under another run.
@@ -290,8 +290,11 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	if !p.Admitted() && !p.Clock.stream.set {
 		return // its run has stopped before it told the time, so nobody can say whether it is live
 	}
+	if p.awaitsTime(last) {
+		return // the stream has gone on without the answer
+	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.mayOverlap(now, last) && p.isPast(now, c) || p.knowsOffAir(c) {
+	if err != nil || p.mayOverlap(last) && p.isPast(now, c) || p.knowsOffAir(c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()

@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,6 +49,40 @@ func TestAViewerPlaysNoSecondAgainFromAnOriginWhoseClockItDoesNotKnow(t *testing
 		v.ask(other).until(7.5)
 		if !slices.Equal(played, []int{3, 4}) || v.Chunks != 4 || v.Played != chunk.Number(2, 906) {
 			t.Errorf("with clocks %v apart, it played %v before it knew the time, and in all %v", skew, played, v.output)
+		}
+	}
+}
+
+// The other origin's first seconds wait for its time, which never comes. They are no safer to play for having waited.
+func TestAViewerPlaysNoSecondAgainAfterWaitingInVainForTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour, 0} {
+		first, other := origin{run: 7}, origin{run: 8, skew: skew}
+		for name, then := range map[string]func(*viewer){
+			"the stream stops": func(v *viewer) { v.until(30) },
+			"the answer is late": func(v *viewer) {
+				v.at += MaxLag + time.Second // the viewer was frozen
+				v.ask(other)
+			},
+			"the stream goes on": func(v *viewer) {
+				for second := 5; second < 14; second++ {
+					v.until(float64(second+5)).give(nil, other, chunk.Number(2, 900), 3, second, 0)
+				}
+				if v.Played != chunk.Number(2, 913) {
+					t.Errorf("with clocks %v apart, it never played again: %v", skew, v.output)
+				}
+			},
+		} {
+			v := newViewer(0).ask(first)
+			for second := 3; second < 5; second++ {
+				v.until(float64(second)).give(nil, first, chunk.Number(1, 100), 3, second, 0)
+			}
+			for second := 3; second < 5; second++ {
+				v.until(8).give(nil, other, chunk.Number(2, 900), 3, second, 0)
+			}
+			then(v)
+			if slices.Contains(v.output, fmt.Sprint(chunk.Number(2, 903))) || slices.Contains(v.output, fmt.Sprint(chunk.Number(2, 904))) {
+				t.Errorf("if %s, with clocks %v apart, it played seconds 3 or 4 again: %v", name, skew, v.output)
+			}
 		}
 	}
 }

@@ -121,7 +121,8 @@ func (s *screen) fullWillBring(c played) bool {
 // passOverdue shows the small chunks that cannot wait any longer for the full picture to take over, and returns when the next is due.
 func (s *screen) passOverdue(now unit.Instant) unit.Instant {
 	for len(s.spare) > 0 && !s.fullShows() {
-		if due := s.spare[0].at.lastChance(); now < due {
+		// After a gap, the viewer would be behind before the chunk is late.
+		if due := min(s.spare[0].at.lastChance(), s.lastSmall.began.Add(playout.MaxLag)); now < due {
 			return due
 		}
 		s.passOldestSpare()

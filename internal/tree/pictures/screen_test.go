@@ -26,7 +26,7 @@ func (r recorder) State(s playout.State) { r.note(":%s", s) }
 func (r recorder) Gap(from, to uint64)   { r.note("%d-%d", from, to) }
 func (r recorder) Play(c *chunk.Chunk)   { r.note("%d", c.Seq) }
 
-// A chunk such as "f5p" has no keyframe.
+// A chunk such as "f5p" has no keyframe. "@12" is the time at which chunk 12 begins.
 func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 	for _, c := range []struct{ name, nodes, want string }{
 		{"the small picture catches up with the full one", "s:live s4 f7 f:live s5 f8 s6 s7", "s:live s4 f7 f:live s5 f8 s6 s:unused"},
@@ -39,6 +39,7 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"the small picture goes on if the full one fails again", "s:live s4 f4 f:live s5 s6 need s7", "s:live s4 f4 f:live s5 s6 s7"},
 		{"or skips", "s:live s4 f4 f:live s5 s6 f7", "s:live s4 f4 f:live s5 s6 f7 s:unused"},
 		{"or takes too long", "s:live s4 f4 f:live s5 wait", "s:live s4 f4 f:live s5"},
+		{"the screen never grows old while a second waits", "s:live s4 f4 f:live s9 @11 f:behind @12", "s:live s4 f4 f:live f:behind s5-8 s9"},
 		{"a viewer that starts in full is shown nothing older", "s:live f7 s6 s7", "s:live f7 s:unused"},
 		{"a short repair changes nothing", "f4 s:live s4 s5 s6 f5 f6 need", "f4 f5 f6"},
 		{"a long one loses nothing", "f4 s:live s4 s5 s6 need s7 f5 f6 f7 f8", "f4 s5 s:live s6 s7 f5 f6 f7 f8 s:unused"},
@@ -68,6 +69,8 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 			switch {
 			case event == "wait":
 				now = now.Add(20 * time.Second)
+			case event[0] == '@':
+				now = unit.Instant(seq) * unit.Instant(time.Second)
 			case event == "rough":
 				early = 700 * time.Millisecond
 			case event == "exact":
