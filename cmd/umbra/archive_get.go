@@ -89,7 +89,7 @@ func (p *picked) download(dir string, replace bool) error {
 			p.report("fetched", it, filepath.Join(dir, name), err)
 		}
 	}}
-	if p.edition == nil && !p.coverage.Current {
+	if p.edition == nil { // a list that was current at the start may be days old by then
 		download.CheckReplace = p.ReplaceCheck(p.cmd.Context())
 	}
 	bar := startBar(p.cmd, !p.flags.json, "fetching")

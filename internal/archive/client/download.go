@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -63,8 +62,6 @@ type Download struct {
 	// One of naming is held between checking that a name is free and taking it. Names that a disk may confuse share one.
 	naming [64]sync.Mutex
 }
-
-var namingSeed = maphash.MakeSeed()
 
 type target struct {
 	catalogue.Item
@@ -289,8 +286,15 @@ func (d *Download) done(t target, err error) {
 // ErrDiffers says that a file is not the item of its name.
 var ErrDiffers = errors.New("the file here has other bytes")
 
+// readable is a folder that compare can look into.
+type readable interface {
+	Stat(name string) (fs.FileInfo, error)
+	Readlink(name string) (string, error)
+	Open(name string) (*os.File, error)
+}
+
 // compare checks a file below root against an item.
-func compare(root *os.Root, name string, item catalogue.Item) error {
+func compare(root readable, name string, item catalogue.Item) error {
 	if info, err := root.Stat(name); err != nil {
 		if _, noLink := root.Readlink(name); noLink == nil && errors.Is(err, fs.ErrNotExist) {
 			return ErrDiffers // a link that leads nowhere now is still the owner's
@@ -347,50 +351,6 @@ func (d *Download) mayReplace(t target) error {
 		return fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
 	}
 	return nil
-}
-
-// write calls fill to complete a temporary file beside the target, and then renames it.
-func (d *Download) write(t target, fill func(*os.File) error) error {
-	dir, name := d.place(t)
-	id := sha256.Sum256(append(t.Hash[:], t.name...))
-	partial := filepath.Join(filepath.Dir(name), fmt.Sprintf(".umbra-%x.part", id[:8]))
-	f, err := dir.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
-	if err != nil {
-		return err
-	}
-	err = fill(f)
-	info, statErr := f.Stat()
-	if statErr == nil && info.Size() > t.Size {
-		statErr = f.Truncate(t.Size)
-	}
-	if err == nil {
-		err = syncFile(f) // or a power cut could leave the name without the bytes
-	}
-	if err = errors.Join(err, statErr, f.Close()); err != nil {
-		if info != nil && info.Size() == 0 {
-			dir.Remove(partial)
-		}
-		return err
-	}
-	dir.Chtimes(partial, time.Time{}, time.Unix(0, t.FileDate())) // some drives cannot; the bytes are what matters
-	if err := d.giveName(t, partial); err != nil {
-		return err
-	}
-	return syncFolder(dir, filepath.Dir(name))
-}
-
-// giveName renames a target's temporary file.
-func (d *Download) giveName(t target, partial string) error {
-	dir, name := d.place(t)
-	naming := &d.naming[maphash.String(namingSeed, catalogue.FoldName(t.name))%uint64(len(d.naming))]
-	naming.Lock()
-	defer naming.Unlock()
-	// Another program, or another item on a disk that ignores case, may have taken the name since it was checked.
-	if compare(dir, name, t.Item) == ErrDiffers && d.mayReplace(t) != nil {
-		dir.Remove(partial)
-		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
-	}
-	return dir.Rename(partial, name)
 }
 
 // fetchPacked fetches small files that share one shelf.
