@@ -74,6 +74,7 @@ func newArchiveExport() *cobra.Command {
 	cmd.Flags().StringVar(&to, "to", "", "the last chunk: a `TIME`, or its number")
 	cmd.Flags().StringVar(&orderText, "order", "", "go by `time` or by number, if the two disagree about runs that never met")
 	cmd.Flags().StringVar(&telescope, "telescope", "", "write all that the telescope with this `NAME` has sent with umbra send, also while another stood in for it")
+	cmd.Flags().SetAnnotation("telescope", emptyIsAValue, []string{"the stream key's telescope"})
 	cmd.MarkFlagRequired("out")
 	return cmd
 }

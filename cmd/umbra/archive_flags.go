@@ -12,14 +12,18 @@ import (
 
 // This file refuses flags that an archive command would otherwise pass over in silence.
 
+// emptyIsAValue annotates a flag to which "" means something.
+const emptyIsAValue = "empty-is-a-value"
+
 // singleValue is a flag that takes one value. By default a second one would replace the first, and an empty one would count as no flag.
 type singleValue struct {
 	pflag.Value
-	given *string
+	given      *string
+	mayBeEmpty bool
 }
 
 func (v *singleValue) Set(text string) error {
-	if strings.TrimSpace(text) == "" {
+	if strings.TrimSpace(text) == "" && !(v.mayBeEmpty && text == "") {
 		return errors.New("give a value, or leave the flag out")
 	}
 	if v.given != nil && *v.given != text {
@@ -34,7 +38,7 @@ func takeSingleValues(commands []*cobra.Command) {
 	for _, cmd := range commands {
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
 			if _, isList := f.Value.(pflag.SliceValue); !isList && f.NoOptDefVal == "" {
-				f.Value = &singleValue{Value: f.Value}
+				f.Value = &singleValue{Value: f.Value, mayBeEmpty: f.Annotations[emptyIsAValue] != nil}
 			}
 		})
 	}
