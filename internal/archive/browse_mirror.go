@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"net"
 	"net/http"
@@ -66,7 +67,13 @@ func broadcastID(archive httpSource) string {
 }
 
 // headOf dates a correction by when it took the name, since it may have the size and the time of the frame that it replaces.
-func headOf(it catalogue.Item) head { return head{it.Size, it.FileDate()} }
+func headOf(it catalogue.Item) head {
+	const second = int64(time.Second)
+	if date := it.FileDate(); date < -second || date >= second {
+		return head{it.Size, date}
+	}
+	return head{it.Size, second} // to HTTP servers and to wget, the two seconds around the start of 1970 mean no date
+}
 
 func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) error {
 	s.writeFolder(w, r, slices.Values([]child{{name: "files/"}}))
@@ -102,8 +109,37 @@ type namedItem struct {
 	as string
 }
 
-// childrenOf yields what lies directly in a folder, and ends after an error. It holds only those files in memory whose names could clash.
+// childrenOf yields what lies directly in a folder, and ends after an error. Names that differ only in case are marked, since the
+// mirror's drive may take them for one. Those are not next to each other in the list, so it is read twice.
 func childrenOf(ctx context.Context, view *client.View, folder string) iter.Seq2[namedItem, error] {
+	return func(yield func(namedItem, error) bool) {
+		seed := maphash.MakeSeed()
+		spelling, several := map[uint64]uint64{}, map[string]bool{} // by the folded name
+		for c, err := range childrenInAnyCase(ctx, view, folder) {
+			if err != nil {
+				yield(c, err)
+				return
+			}
+			part := strings.TrimSuffix(c.as, "/")
+			folded, spelt := catalogue.FoldName(part), maphash.String(seed, catalogue.NormalName(part))
+			if earlier, found := spelling[maphash.String(seed, folded)]; found && earlier != spelt {
+				several[folded] = true
+			}
+			spelling[maphash.String(seed, folded)] = spelt
+		}
+		for c, err := range childrenInAnyCase(ctx, view, folder) {
+			if part := strings.TrimSuffix(c.as, "/"); several[catalogue.FoldName(part)] {
+				c.as = client.BesideOtherCase(part) + c.as[len(part):]
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+// childrenInAnyCase is childrenOf for a drive that tells cases apart. It holds only those files in memory whose names could clash.
+func childrenInAnyCase(ctx context.Context, view *client.View, folder string) iter.Seq2[namedItem, error] {
 	return func(yield func(namedItem, error) bool) {
 		depth := strings.Count(folder, "/")
 		var rivals []catalogue.Item

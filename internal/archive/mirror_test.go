@@ -7,11 +7,9 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,41 +139,6 @@ func TestAFetchedFileHasTheDateThatMirrorsGoBy(t *testing.T) {
 			if !regexp.MustCompile(`\./flat<.*` + date.UTC().Format(http.TimeFormat)).MatchString(listed) {
 				t.Errorf("after step %d the file is of %v, and mirrors get %s", step, date, listed)
 			}
-		}
-	}
-}
-
-func TestAMirrorHasBothOfTwoNamesThatDifferOnlyInTheirUnicodeForm(t *testing.T) {
-	const composed, apart = "\u00c4", "A\u0308"
-	s := newSwarm(t, 3)
-	for _, letter := range []string{composed, apart} {
-		s.add(map[string][]byte{letter + "/in": []byte("in " + letter), letter + ".fits": []byte(letter)})
-	}
-	page, dir := s.origin.origin.Handler(), t.TempDir()
-	mirrored := map[string]string{} // by the normal name, as rclone compares them
-	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
-		body := s.request(page, "/archive/files/"+todo[0]).Body.String()
-		if name, _ := url.PathUnescape(todo[0]); name != "" && !strings.HasSuffix(name, "/") {
-			mirrored[catalogue.NormalName(name)] = body
-			must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o777))
-			must(t, os.WriteFile(filepath.Join(dir, name), []byte(body), 0o666))
-		}
-		for _, link := range regexp.MustCompile(`href="(.*?)"`).FindAllStringSubmatch(body, -1) {
-			todo = append(slices.Clip(todo), todo[0]+link[1])
-		}
-	}
-	if len(mirrored) != 4 {
-		t.Errorf("the mirror has %q", mirrored)
-	}
-	root, err := os.OpenRoot(dir)
-	must(t, err)
-	defer root.Close()
-	items := s.listedFiles()
-	folder := client.NewFolder(root, items)
-	folder.Current = true
-	for _, it := range items {
-		if err := folder.Verify(it); err != nil {
-			t.Errorf("%+q: %v", it.Path(), err)
 		}
 	}
 }

@@ -15,15 +15,28 @@ const replacedStep = int64(2 * time.Second)
 // withdrawal that brings an earlier one back, gets a date later than any that the name has had.
 // all has the name's rows, newest first, with the withdrawn ones.
 func (r *Records) replacedAt(shown row, all []row) (date int64) {
-	if !slices.ContainsFunc(all, func(other row) bool { return other.hash != shown.hash }) {
+	var hashes []hashStart
+	for _, version := range all {
+		hashes = append(hashes, version.hash)
+	}
+	path := ""
+	if len(r.byPath) > 0 {
+		path = pathDigest(shown.path())
+	}
+	for _, hash := range r.byPath[path] { // one in another Unicode form has left this name to a mirror that cannot tell the two apart
+		if !slices.Contains(hashes[:len(all)], hash) {
+			hashes = append(hashes, hash)
+		}
+	}
+	if !slices.ContainsFunc(hashes, func(other hashStart) bool { return other != shown.hash }) {
 		return 0
 	}
 	for _, version := range all { // any of them may have been alone, and so dated by its own time
 		date = max(date, version.time, version.added)
 	}
-	changes := int64(len(all) - 1)
-	for _, version := range all {
-		key := versionKey{version.hash, pathDigest(version.path())}
+	changes := int64(len(hashes) - 1)
+	for _, hash := range hashes {
+		key := versionKey{hash, path}
 		if decision, ok := r.withdrawals[key]; ok {
 			date, changes = max(date, int64(decision.Seq)), changes+1+int64(len(r.outranked[key]))
 		}
@@ -40,7 +53,7 @@ func (r *Records) DateReplaced(items []Item) {
 		}
 	}
 	for _, indexes := range byName {
-		if len(indexes) == 1 {
+		if len(indexes) == 1 && len(r.byPath) == 0 {
 			continue
 		}
 		distinct := map[row]bool{}

@@ -98,6 +98,7 @@ func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndi
 type Records struct {
 	withdrawals map[versionKey]File
 	outranked   map[versionKey][]uint64 // the Seq of each other decision about a version
+	byPath      map[string][]hashStart  // those versions, by their path's digest
 	hashes      map[hashStart]bool      // of those versions, which spares most files the digest of their path
 	moments     map[string]File         // by momentKey
 	settings    map[string]File         // by key
@@ -116,10 +117,10 @@ type versionKey struct {
 func (r *Records) Note(e *Entry) {
 	if r.moments == nil {
 		r.withdrawals, r.hashes, r.moments, r.settings = map[versionKey]File{}, map[hashStart]bool{}, map[string]File{}, map[string]File{}
-		r.outranked = map[versionKey][]uint64{}
+		r.outranked, r.byPath = map[versionKey][]uint64{}, map[string][]hashStart{}
 	} else if r.shared {
 		r.withdrawals, r.hashes, r.moments, r.settings = maps.Clone(r.withdrawals), maps.Clone(r.hashes), maps.Clone(r.moments), maps.Clone(r.settings)
-		r.outranked = maps.Clone(r.outranked)
+		r.outranked, r.byPath = maps.Clone(r.outranked), maps.Clone(r.byPath)
 	}
 	r.shared = false
 	for _, f := range e.Files {
@@ -141,7 +142,9 @@ func (r *Records) Note(e *Entry) {
 }
 
 func (r *Records) noteWithdrawal(version versionKey, f File) {
-	if old, ok := r.withdrawals[version]; ok && old.Seq != f.Seq {
+	if old, ok := r.withdrawals[version]; !ok {
+		r.byPath[version.path] = append(slices.Clip(r.byPath[version.path]), version.hash)
+	} else if old.Seq != f.Seq {
 		if lower := min(old.Seq, f.Seq); !slices.Contains(r.outranked[version], lower) {
 			r.outranked[version] = append(slices.Clip(r.outranked[version]), lower) // a clone may share the slice
 		}

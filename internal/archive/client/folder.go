@@ -26,7 +26,7 @@ type Folder struct {
 	// WasWithdrawn, if set, is true for an item that a Download may have replaced with another of the items.
 	WasWithdrawn func(catalogue.Item) bool
 
-	root   *os.Root
+	root   linked
 	items  []catalogue.Item
 	names  map[*catalogue.File]string // where a Download of all the items puts each
 	newest map[string]func() bool     // by path: whether the station's file is the newest version
@@ -35,9 +35,17 @@ type Folder struct {
 	listings map[string]map[string][]string // by folder and folded name: the names on disk
 }
 
+// linked is a folder whose symbolic links are followed wherever they lead, as add follows a path that is one. It is only read.
+type linked string
+
+func (l linked) path(name string) string               { return filepath.Join(string(l), name) }
+func (l linked) Stat(name string) (fs.FileInfo, error) { return os.Stat(l.path(name)) }
+func (l linked) Readlink(name string) (string, error)  { return os.Readlink(l.path(name)) }
+func (l linked) Open(name string) (*os.File, error)    { return os.Open(l.path(name)) }
+
 // NewFolder prepares to check ordered items.
 func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
-	f := &Folder{root: root, items: items, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
+	f := &Folder{root: linked(root.Name()), items: items, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
 	for i, name := range namesOn(runtime.GOOS, items) {
 		f.names[items[i].File] = filepath.ToSlash(name)
 		if i > 0 && items[i-1].Path() == items[i].Path() && f.newest[items[i].Path()] == nil {
@@ -141,15 +149,17 @@ func (f *Folder) hasRival(name string) bool {
 	})
 }
 
-// spellings returns the paths on disk that have the same form as name.
+// spellings returns the paths on disk that have the same form as name, also with the marks of a mirror.
 func (f *Folder) spellings(name string, form func(string) string) []string {
 	paths := []string{"."}
 	for part := range strings.SplitSeq(name, "/") {
 		var below []string
 		for _, dir := range paths {
-			for _, found := range f.list(dir)[catalogue.FoldName(part)] {
-				if form(found) == form(part) {
-					below = append(below, path.Join(dir, found))
+			for _, part := range []string{part, BesideOtherCase(part)} {
+				for _, found := range f.list(dir)[catalogue.FoldName(part)] {
+					if form(found) == form(part) {
+						below = append(below, path.Join(dir, found))
+					}
 				}
 			}
 		}
@@ -164,12 +174,7 @@ func (f *Folder) list(dir string) map[string][]string {
 	defer f.mu.Unlock()
 	if f.listings[dir] == nil {
 		f.listings[dir] = map[string][]string{}
-		opened, err := f.root.OpenRoot(filepath.FromSlash(dir))
-		if err != nil {
-			return nil
-		}
-		defer opened.Close()
-		entries, _ := fs.ReadDir(opened.FS(), ".")
+		entries, _ := os.ReadDir(f.root.path(filepath.FromSlash(dir)))
 		for _, entry := range entries {
 			folded := catalogue.FoldName(entry.Name())
 			f.listings[dir][folded] = append(f.listings[dir][folded], entry.Name())

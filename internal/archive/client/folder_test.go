@@ -110,3 +110,14 @@ func TestACopyUnderAMarkedNameDoesNotExcuseTheNewestVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAStationsFolderMayBeALinkToAnotherDisk(t *testing.T) {
+	items := itemsNamed("captures/frame")
+	root, elsewhere := folderWith(t, nil), folderWith(t, map[string][]byte{"frame": contentOf(items[0])})
+	if err := root.Symlink(elsewhere.Name(), "captures"); err != nil {
+		t.Skip(err)
+	}
+	if err := NewFolder(root, items).Verify(items[0]); err != nil {
+		t.Error(err)
+	}
+}
