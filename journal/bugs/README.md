@@ -23,8 +23,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [Firefox missed pictures in the replay of a slow camera with B-frames](firefox-drops-slow-b-frames.md)
+- [A mirror kept a withdrawn frame whose correction came from a Mac](mirror-keeps-withdrawn-form.md)
+- [A mirror on a drive that ignores case had one of two frames](mirror-merges-cases.md)
 - [A request whose body never came held its connection for good](missing-body-holds-connection.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
+- [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)
 - [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
 - [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)
 - [With keyframes over 30 s apart, the small picture stood still](rare-keyframes-still-small-picture.md)
@@ -50,6 +53,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`close` waited for three debts that nobody had](debts-that-nobody-had.md)
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
 - [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
+- [`export`, `verify` and wget refused three things that were right](three-false-refusals-of-clients.md)
+- [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)

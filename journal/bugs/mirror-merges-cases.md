@@ -1,0 +1,16 @@
+# A mirror on a drive that ignores case had one of two frames
+
+**Found by** an outside test of the archive's clients.
+
+**How it showed.** `M31.fits` and `m31.fits` were mirrored to exFAT. rclone and wget each exited with 0, and left one file.
+
+**Cause.** The peer trusted those programs to adapt names to their drive. Neither does so for case.
+
+**Fix.** In a mirror's folder, files and folders whose names differ only in case all get a mark. `verify --dir` knows it.
+Marking only the later name would need one pass over the list, but then a plain name could pass from one file to another with no new date.
+
+**Test.** TestAMirrorHasBothOfTwoNamesThatDifferOnlyInCase
+
+**Cost.** Each folder's list is read twice. Mirrors on Linux fetch such files once more, under the marked names.
+
+**Still open.** A correction in another case gets no later date when the first file is withdrawn. A withdrawal names its file only by a digest that keeps the case, and the index cannot find a name in any case. TestACorrectionInAnotherCaseGetsALaterDate shows it.

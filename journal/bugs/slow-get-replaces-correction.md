@@ -1,0 +1,13 @@
+# A long `get --replace` put an older version over a correction
+
+**Found by** an outside test of the archive's clients.
+
+**How it showed.** While one run was under way, a frame was corrected and another run fetched that. The first then overwrote it, and exited with 0.
+
+**Cause.** A list that was current at the start was trusted for the whole run.
+
+**Fix.** The exception is gone. Before each file is replaced, a current list must show that the item is still the newest.
+
+**Test.** TestASlowGetDoesNotReplaceACorrectionThatCameMeanwhile
+
+**Cost.** Each replaced file takes two searches. If the origin goes off during the run, the remaining different files are kept, with exit status 1.
