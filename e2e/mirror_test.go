@@ -139,7 +139,12 @@ func TestMirrorsAndTheZIPNameFilesAsGetDoes(t *testing.T) {
 		got, dir := t.TempDir(), t.TempDir()
 		archiveText(t, "get", o.origin.Link, "--out", got)
 		o.tool(dir, program, o.documented(program, o.keepers[0].HTTP)...)
-		if mirror, want := contentsOf(t, filepath.Join(dir, "mirror")), contentsOf(t, got); !maps.EqualFunc(mirror, want, bytes.Equal) {
+		want := contentsOf(t, got)
+		for _, name := range []string{"M31", "m31"} { // the peer cannot see that this drive tells them apart
+			want[fmt.Sprintf("east/lights/%s.~%.4x-0~", name, sha256.Sum256([]byte(name)))] = want["east/lights/"+name]
+			delete(want, "east/lights/"+name)
+		}
+		if mirror := contentsOf(t, filepath.Join(dir, "mirror")); !maps.EqualFunc(mirror, want, bytes.Equal) {
 			t.Errorf("%s has %q, and get %q", program, slices.Sorted(maps.Keys(mirror)), slices.Sorted(maps.Keys(want)))
 		}
 	}

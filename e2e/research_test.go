@@ -308,3 +308,19 @@ func TestTelescopesThatAreNamedAsAnEditionsOwnFilesAreFetchedAndMirrored(t *test
 	o.tool(all, "rclone", "copy", "--http-url", page+"/archive/files/", "--exclude", "/editions/**", ":http:", ".")
 	o.expectFiles(os.DirFS(all), want)
 }
+
+func TestAnEditionsCopyKeepsCasesApartAndNeedsItsList(t *testing.T) {
+	o, mirror := newObservatory(t), t.TempDir()
+	o.add("north", map[string][]byte{"M31": {1}, "m31": {2}})
+	var published struct{ Link, SHA256 string }
+	must(t, json.Unmarshal([]byte(o.atOrigin("publish", "north", "--title", "Totality", "--author", "North station", "--licence", "CC0", "--json")), &published))
+	o.tool(mirror, "rclone", "copy", "--http-url", o.keepers[0].HTTP+"/archive/edition/"+published.SHA256+"/", ":http:", ".")
+	o.tool(mirror, "sha256sum", "-c", "SHA256SUMS")
+	frames, _ := filepath.Glob(filepath.Join(mirror, "north/lights/*"))
+	if len(frames) != 2 || strings.EqualFold(frames[0], frames[1]) {
+		t.Errorf("the mirror has %q", frames)
+	}
+	archiveText(t, "verify", published.Link, "--dir", mirror)
+	must(t, os.Truncate(filepath.Join(mirror, "edition.jsonl"), 100))
+	o.refused("edition.jsonl", "verify", published.Link, "--dir", mirror)
+}

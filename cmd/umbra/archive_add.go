@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 )
 
 func newArchiveAdd() *cobra.Command {
@@ -46,7 +49,15 @@ func newArchiveAdd() *cobra.Command {
 			flags.note(cmd, "With --dry-run, --watch shows only the files that are there now.")
 		}
 		if dryRun {
-			return station.Plan(cmd.Context(), job, emit)
+			var broadcast identity.Key // a folder with no key yet has no receipt either
+			if data == "" {
+				broadcast = identity.Key(credentials.Link.Key)
+			} else if key, err := datadir.ReadKey(data, datadir.OriginKey); err == nil {
+				broadcast = identity.Key(key.Public())
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return station.Plan(cmd.Context(), job, broadcast, emit)
 		}
 		if data != "" {
 			job.Private = nil // the origin knows its own folder

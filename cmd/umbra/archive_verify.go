@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/edition"
 	"umbra/internal/archive/station"
 )
 
@@ -90,6 +92,14 @@ func (p *picked) verifyFiles(dir string, wanted []string) error {
 		return err
 	}
 	defer root.Close()
+	if content, err := root.ReadFile(edition.FileName); p.edition != nil && !errors.Is(err, os.ErrNotExist) {
+		if err == nil {
+			_, err = edition.Open(content)
+		}
+		if err != nil {
+			p.fail(edition.FileName, fmt.Errorf("%w. 'get --replace' writes it again", err))
+		}
+	}
 	folder := client.NewFolder(root, p.items)
 	byHash := func(want string) bool {
 		sum, err := hex.DecodeString(want)

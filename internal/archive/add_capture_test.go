@@ -13,6 +13,7 @@ import (
 	"umbra/internal/archive/frame/frametest"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 )
 
 var secondContact = time.Date(2027, 8, 2, 10, 5, 7, 250e6, time.UTC)
@@ -53,7 +54,7 @@ func TestADryRunPlansWhatAddThenArchives(t *testing.T) {
 	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, files)}, Receipt: a.receipt, Exclude: []string{"*.txt", "night/darks/", "x[1].log"}}
 	events := map[string][]string{}
 	note := func(e station.AddEvent) { events[e.Event] = append(events[e.Event], e.Item) }
-	must(t, station.Plan(t.Context(), job, note))
+	must(t, station.Plan(t.Context(), job, identity.Key(a.link.Key), note))
 	want := []string{"east/night/a.fits", "east/night/sub/darks.fits"}
 	if _, err := os.Stat(a.receipt); err == nil || !slices.Equal(events["planned"], want) || len(events["skipped"]) != 7 {
 		t.Errorf("the dry run gave %v; its receipt: %v", events, err)
@@ -64,11 +65,11 @@ func TestADryRunPlansWhatAddThenArchives(t *testing.T) {
 	}
 	clear(events)
 	job.IncludeHidden = true
-	if must(t, station.Plan(t.Context(), job, note)); len(events["planned"]) != 4 || !slices.Equal(events["unchanged"], want) {
+	if must(t, station.Plan(t.Context(), job, identity.Key(a.link.Key), note)); len(events["planned"]) != 4 || !slices.Equal(events["unchanged"], want) {
 		t.Errorf("with hidden files, the dry run gave %v", events)
 	}
 	job.Exclude = []string{"notes[.txt"}
-	if err := station.Plan(t.Context(), job, note); err == nil || !strings.Contains(err.Error(), "not a pattern") {
+	if err := station.Plan(t.Context(), job, identity.Key(a.link.Key), note); err == nil || !strings.Contains(err.Error(), "not a pattern") {
 		t.Errorf("a malformed pattern gave %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/frame/frametest"
 	"umbra/internal/archive/station"
+	"umbra/internal/net/identity"
 )
 
 // On most file systems the new frame is given the deleted one's inode.
@@ -137,7 +138,7 @@ func TestAddSaysWhenAFramesTimeCannotBeRead(t *testing.T) {
 	night := frames(t, map[string][]byte{"frame.fits": frametest.Header("SIMPLE  = T", "DATE-OBS= '02/08/2027 10:05:07'")})
 	job, warnings := station.AddJob{Telescope: "east", Paths: []string{night}, Receipt: a.receipt}, ""
 	note := func(e station.AddEvent) { warnings += e.Warning }
-	must(t, station.Plan(t.Context(), job, note))
+	must(t, station.Plan(t.Context(), job, identity.Key(a.link.Key), note))
 	must(t, a.addAs(t.Context(), a.authority(), job, note))
 	if strings.Count(warnings, "02/08/2027 10:05:07") != 2 {
 		t.Errorf("the dry run and the job said %q", warnings)

@@ -2,9 +2,11 @@ package archive_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"umbra/internal/archive/station"
+	"umbra/internal/net/identity"
 )
 
 func TestADryRunListsACopyThatWouldUndoACorrection(t *testing.T) {
@@ -20,7 +22,7 @@ func TestADryRunListsACopyThatWouldUndoACorrection(t *testing.T) {
 		planned int
 	}{"the card": {job(card), 1}, "the correction": {job(corrected), 0}, "both": {job(corrected, card), 0}} {
 		planned := 0
-		must(t, station.Plan(t.Context(), c.job, func(e station.AddEvent) {
+		must(t, station.Plan(t.Context(), c.job, identity.Key(s.link.Key), func(e station.AddEvent) {
 			if e.Event == "planned" {
 				planned++
 			}
@@ -28,5 +30,14 @@ func TestADryRunListsACopyThatWouldUndoACorrection(t *testing.T) {
 		if planned != c.planned {
 			t.Errorf("of %s, %d files would be added", name, planned)
 		}
+	}
+}
+
+func TestADryRunRefusesAnotherBroadcastsReceipt(t *testing.T) {
+	rehearsal := newAdder(t)
+	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"a": {1}})}, Receipt: rehearsal.receipt}
+	must(t, rehearsal.addAs(t.Context(), rehearsal.authority(), job, ignore))
+	if err := station.Plan(t.Context(), job, identity.Key{1}, ignore); err == nil || !strings.Contains(err.Error(), "another broadcast") {
+		t.Errorf("it gives %v", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/station"
+	"umbra/internal/net/identity"
 )
 
 func ignore(station.AddEvent) {}
@@ -24,7 +25,7 @@ func ignore(station.AddEvent) {}
 // planned returns what a dry run would add, without the telescope's name.
 func planned(t *testing.T, job station.AddJob) (names []string, err error) {
 	job.Telescope, job.Receipt = "east", filepath.Join(t.TempDir(), "receipt")
-	err = station.Plan(t.Context(), job, func(e station.AddEvent) {
+	err = station.Plan(t.Context(), job, identity.Key{}, func(e station.AddEvent) {
 		if e.Event == "planned" {
 			names = append(names, strings.TrimPrefix(e.Item, "east/"))
 		}

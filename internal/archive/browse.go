@@ -31,7 +31,7 @@ type browser struct {
 	claimPort    func(port int) error // may be nil
 	files        recent[*client.View]
 	marked       recent[[]catalogue.Moment]
-	edition      recent[openedEdition]
+	editions     recentEditions
 	linked       linked
 	transfers    transfers
 	previewing   chan struct{}

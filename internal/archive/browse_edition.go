@@ -20,7 +20,6 @@ import (
 const sumsFile = client.SumsFile
 
 type openedEdition struct {
-	id edition.ID // is set even if it could not be opened
 	*edition.Edition
 	plain, forWget func() editionNames
 }
@@ -34,7 +33,7 @@ type editionNames struct {
 // namesIn returns a function that names an edition's files once, when it is first called.
 func namesIn(e *edition.Edition, adapt func(string) string) func() editionNames {
 	return sync.OnceValue(func() editionNames {
-		n := editionNames{names: e.Names()}
+		n := editionNames{names: client.KeepCasesApart(e.Names())}
 		for i, name := range n.names {
 			n.names[i] = adapt(name)
 			n.files = append(n.files, namedItem{e.Items[i], n.names[i]})
@@ -44,30 +43,48 @@ func namesIn(e *edition.Edition, adapt func(string) string) func() editionNames 
 	})
 }
 
-// openEdition keeps the edition that was asked for last. One never changes.
+// mostEditions are kept open, so that mirrors of several do not make the peer fetch their lists again and again.
+const mostEditions = 4
+
+// recentEditions are those that were asked for last. One never changes.
+type recentEditions struct {
+	mu     sync.Mutex
+	latest []*recentEdition // the latest first
+}
+
+type recentEdition struct {
+	id edition.ID
+	recent[openedEdition]
+}
+
+func (r *recentEditions) of(id edition.ID) *recentEdition {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := &recentEdition{id: id}
+	if i := slices.IndexFunc(r.latest, func(e *recentEdition) bool { return e.id == id }); i >= 0 {
+		e = r.latest[i]
+		r.latest = slices.Delete(r.latest, i, i+1)
+	}
+	r.latest = slices.Insert(r.latest[:min(len(r.latest), mostEditions-1)], 0, e)
+	return e
+}
+
 func (s *browser) openEdition(ctx context.Context, archive httpSource, text string) (openedEdition, error) {
 	id, err := edition.ParseID(text)
 	if err != nil {
 		return openedEdition{}, failure{http.StatusNotFound, err}
 	}
-	for {
-		e, err := s.edition.get(replayLife, func() (e openedEdition, err error) {
-			e.id = id
-			if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
-				return e, err
-			}
-			e.plain, e.forWget = namesIn(e.Edition, func(name string) string { return name }), namesIn(e.Edition, client.ForWget)
-			return e, nil
-		})
-		switch {
-		case e.id != id:
-			s.edition.forget()
-		case errors.Is(err, edition.ErrUnknown) && !errors.Is(err, client.ErrNotCurrent) || errors.Is(err, edition.ErrInvalid):
-			return e, failure{http.StatusNotFound, err}
-		default:
+	e, err := s.editions.of(id).get(replayLife, func() (e openedEdition, err error) {
+		if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
 			return e, err
 		}
+		e.plain, e.forWget = namesIn(e.Edition, func(name string) string { return name }), namesIn(e.Edition, client.ForWget)
+		return e, nil
+	})
+	if errors.Is(err, edition.ErrUnknown) && !errors.Is(err, client.ErrNotCurrent) || errors.Is(err, edition.ErrInvalid) {
+		return e, failure{http.StatusNotFound, err}
 	}
+	return e, err
 }
 
 func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive httpSource) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"iter"
 	"net"
 	"net/http"
@@ -113,25 +112,16 @@ type namedItem struct {
 // mirror's drive may take them for one. Those are not next to each other in the list, so it is read twice.
 func childrenOf(ctx context.Context, view *client.View, folder string) iter.Seq2[namedItem, error] {
 	return func(yield func(namedItem, error) bool) {
-		seed := maphash.MakeSeed()
-		spelling, several := map[uint64]uint64{}, map[string]bool{} // by the folded name
+		var cases client.Cases
 		for c, err := range childrenInAnyCase(ctx, view, folder) {
 			if err != nil {
 				yield(c, err)
 				return
 			}
-			part := strings.TrimSuffix(c.as, "/")
-			folded, spelt := catalogue.FoldName(part), maphash.String(seed, catalogue.NormalName(part))
-			if earlier, found := spelling[maphash.String(seed, folded)]; found && earlier != spelt {
-				several[folded] = true
-			}
-			spelling[maphash.String(seed, folded)] = spelt
+			cases.Add(c.as)
 		}
 		for c, err := range childrenInAnyCase(ctx, view, folder) {
-			if part := strings.TrimSuffix(c.as, "/"); several[catalogue.FoldName(part)] {
-				c.as = client.BesideOtherCase(part) + c.as[len(part):]
-			}
-			if !yield(c, err) {
+			if !yield(namedItem{c.Item, cases.Mark(c.as)}, err) {
 				return
 			}
 		}

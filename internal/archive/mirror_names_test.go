@@ -74,7 +74,11 @@ func (s *swarm) addAt(name string, at time.Time) []byte {
 
 // mirroredDate is the date that a mirror gives a file.
 func (s *swarm) mirroredDate(name string) time.Time {
-	date, err := http.ParseTime(s.askAsRclone(s.origin.origin.Handler(), http.MethodHead, "/archive/files/east/night/"+url.PathEscape(name)).Header().Get("Last-Modified"))
+	page := s.origin.origin.Handler()
+	s.await("the list is current", func() bool {
+		return s.askAsRclone(page, "PROPFIND", "/archive/files/east/night/").Code == http.StatusMultiStatus
+	})
+	date, err := http.ParseTime(s.askAsRclone(page, http.MethodHead, "/archive/files/east/night/"+url.PathEscape(name)).Header().Get("Last-Modified"))
 	must(s.t, err)
 	return date
 }

@@ -15,6 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
+- [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [ffmpeg drops pictures of the replay at a fork](ffmpeg-drops-a-forks-pictures.md)
@@ -23,6 +24,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A viewer said "behind" for 4 s after a takeover, though its small node knew the time](full-picture-lacks-twins-time.md)
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [Firefox missed pictures in the replay of a slow camera with B-frames](firefox-drops-slow-b-frames.md)
+- [`get --replace` overwrote another frame on a drive that ignores case](get-replaces-other-case.md)
 - [A mirror kept a withdrawn frame whose correction came from a Mac](mirror-keeps-withdrawn-form.md)
 - [A mirror on a drive that ignores case had one of two frames](mirror-merges-cases.md)
 - [A request whose body never came held its connection for good](missing-body-holds-connection.md)
@@ -54,10 +56,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
 - [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
 - [`export`, `verify` and wget refused three things that were right](three-false-refusals-of-clients.md)
+- [Mirrors of two editions made a peer fetch their lists again and again](two-editions-refetch.md)
 - [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)
+- [`verify` passed a copy of an edition whose list was damaged](verify-passes-damaged-edition-list.md)
 - [A sender's word from before a reopening settled its debt](word-from-before-a-reopening.md)
 - [An origin that had lost its disk closed the archive under a sender](lost-disk-forgets-debts.md)
 - [A sender with nothing left exited before it had said so](rerun-settles-no-debt.md)

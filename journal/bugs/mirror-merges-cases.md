@@ -6,10 +6,10 @@
 
 **Cause.** The peer trusted those programs to adapt names to their drive. Neither does so for case.
 
-**Fix.** In a mirror's folder, files and folders whose names differ only in case all get a mark. `verify --dir` knows it.
+**Fix.** In a mirror's folder, files and folders whose names differ only in case all get a mark. So do those of an edition, whose `SHA256SUMS` in a mirror has the same names. `verify --dir` knows the mark.
 Marking only the later name would need one pass over the list, but then a plain name could pass from one file to another with no new date.
 
-**Test.** TestAMirrorHasBothOfTwoNamesThatDifferOnlyInCase
+**Tests.** TestAMirrorHasBothOfTwoNamesThatDifferOnlyInCase, TestOnlyNamesThatDifferInCaseAreMarked and TestAnEditionsCopyKeepsCasesApartAndNeedsItsList. TestMirrorsAndTheZIPNameFilesAsGetDoes now expects the marks.
 
 **Cost.** Each folder's list is read twice. Mirrors on Linux fetch such files once more, under the marked names.
 

@@ -55,6 +55,7 @@ type Download struct {
 	// Bytes counts the verified bytes that are in the folder.
 	Bytes atomic.Int64
 
+	system    string // whose rules the drive follows
 	locations Locations
 	pieces    *semaphore.Weighted
 	report    sync.Mutex
@@ -80,6 +81,7 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 	var entries []*catalogue.Entry
 	targets := map[*catalogue.Entry][]target{}
 	system := systemOf(d.Root)
+	d.system = system
 	names := namesOn(system, items)
 	var newest catalogue.Item // of the name that the loop is at
 	for i, name := range names {
@@ -108,7 +110,7 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 	for i, name := range names {
 		marked := filepath.FromSlash(markedName(plainName(system, items[i]), items[i]))
 		if _, isTaken := slices.BinarySearch(taken, marked); !isTaken && items[i].ReplacedAt != 0 {
-			d.moveBack(items[i], marked, name)
+			d.moveBack(ctx, items[i], marked, name)
 		}
 	}
 	group := task.NewGroup(ctx)
@@ -138,7 +140,7 @@ func (d *Download) fetchEntry(ctx context.Context, targets []target) {
 		var err error
 		if t.dir, err = d.openDir(filepath.Dir(t.name), dirs); err != nil {
 			d.done(t, err)
-		} else if !d.settled(t) {
+		} else if !d.settled(ctx, t) {
 			needed = append(needed, t)
 		}
 	}
@@ -261,12 +263,12 @@ func (d *Download) mayBeNewestAgain(name string, t target, newest catalogue.Item
 }
 
 // moveBack undoes moveAside for a version that is the newest again. A copy under the marked name would tell Folder that it has been replaced.
-func (d *Download) moveBack(it catalogue.Item, marked, name string) {
+func (d *Download) moveBack(ctx context.Context, it catalogue.Item, marked, name string) {
 	if compare(d.Root, marked, it) != nil {
 		return
 	}
 	err := compare(d.Root, name, it)
-	if err == nil || errors.Is(err, fs.ErrNotExist) || err == ErrDiffers && d.mayReplace(target{Item: it}) == nil {
+	if err == nil || errors.Is(err, fs.ErrNotExist) || err == ErrDiffers && d.mayReplace(ctx, target{Item: it, name: name}) == nil {
 		d.Root.Rename(marked, name) // if it fails, the item is fetched again
 	}
 }
@@ -319,14 +321,14 @@ func compare(root readable, name string, item catalogue.Item) error {
 }
 
 // settled reports whether a target is already there or must not be overwritten. If so, it calls Done.
-func (d *Download) settled(t target) bool {
+func (d *Download) settled(ctx context.Context, t target) bool {
 	dir, name := d.place(t)
 	err := compare(dir, name, t.Item)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return false
 	case err == ErrDiffers:
-		if err = d.mayReplace(t); err == nil {
+		if err = d.mayReplace(ctx, t); err == nil {
 			return false
 		}
 	case err == nil:
@@ -341,16 +343,37 @@ func (d *Download) settled(t target) bool {
 }
 
 // mayReplace returns the reason, if any, to keep a file that has a target's name and other bytes.
-func (d *Download) mayReplace(t target) error {
+func (d *Download) mayReplace(ctx context.Context, t target) error {
+	var reason error
 	if d.CheckReplace != nil {
-		if reason := d.CheckReplace(t.Item); reason != nil {
-			return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
-		}
+		reason = d.CheckReplace(t.Item)
 	}
-	if !d.Replace {
+	if reason == nil && d.Replace && (d.system == "windows" || d.system == "darwin") {
+		reason = d.checkOtherCases(ctx, t)
+	}
+	switch {
+	case reason != nil:
+		return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
+	case !d.Replace:
 		return fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
 	}
 	return nil
+}
+
+// checkOtherCases fails if the file under a target's name may be that of an item whose name differs only in case.
+func (d *Download) checkOtherCases(ctx context.Context, t target) (reason error) {
+	if t.IsChunk() {
+		return nil
+	}
+	dir, name := d.place(t)
+	_, err := d.Fetcher.Index.Search(ctx, catalogue.Filter{Telescope: t.Entry.Telescope, Name: t.Name}, func(_ catalogue.Signed, items []catalogue.Item) {
+		for _, it := range items {
+			if it.Path() != t.Path() && catalogue.FoldName(it.Path()) == catalogue.FoldName(t.Path()) && compare(dir, name, it) == nil {
+				reason = fmt.Errorf("it is %s, whose name this drive takes for the same. A fetch of both keeps both", it.Path())
+			}
+		}
+	})
+	return cmp.Or(reason, err)
 }
 
 // fetchPacked fetches small files that share one shelf.
@@ -374,7 +397,7 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(
 			return
 		}
 		d.Bytes.Add(t.Size)
-		done(t, d.write(t, func(f *os.File) error { _, err := f.Write(content); return err }))
+		done(t, d.write(ctx, t, func(f *os.File) error { _, err := f.Write(content); return err }))
 	}
 	// A file is written as soon as its pieces are here, so that an interruption costs none that has come.
 	var mu sync.Mutex
@@ -406,7 +429,7 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(
 // fetchLarge fetches a file that fills one or more shelves, several shelves at once. Each is added to the
 // file's hash as soon as those before it are, while its bytes are still cached.
 func (d *Download) fetchLarge(ctx context.Context, t target) error {
-	return d.write(t, func(f *os.File) error {
+	return d.write(ctx, t, func(f *os.File) error {
 		info, err := f.Stat()
 		if err != nil {
 			return err

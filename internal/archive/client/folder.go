@@ -134,10 +134,10 @@ func (f *Folder) compare(name string, it catalogue.Item) error {
 	return err
 }
 
-// hasOtherForm reports whether another of the items has this one's name in another Unicode form. A mirror then marks both.
+// hasOtherForm reports whether another of the items has this one's name in another Unicode form or case. Then either may be marked.
 func (f *Folder) hasOtherForm(it catalogue.Item) bool {
 	return slices.ContainsFunc(f.items, func(other catalogue.Item) bool {
-		return other.Path() != it.Path() && catalogue.NormalName(other.Path()) == catalogue.NormalName(it.Path())
+		return other.Path() != it.Path() && catalogue.FoldName(other.Path()) == catalogue.FoldName(it.Path())
 	})
 }
 
@@ -155,7 +155,7 @@ func (f *Folder) spellings(name string, form func(string) string) []string {
 	for part := range strings.SplitSeq(name, "/") {
 		var below []string
 		for _, dir := range paths {
-			for _, part := range []string{part, BesideOtherCase(part)} {
+			for _, part := range []string{part, besideOtherCase(part)} {
 				for _, found := range f.list(dir)[catalogue.FoldName(part)] {
 					if form(found) == form(part) {
 						below = append(below, path.Join(dir, found))

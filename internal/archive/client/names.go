@@ -161,11 +161,6 @@ func forWindows(part string) string {
 	return notOnWindows.ReplaceAllStringFunc(part, func(bad string) string { return fmt.Sprintf("%%%02X%s", bad[0], bad[1:]) })
 }
 
-// BesideOtherCase is what a mirror calls a file or folder if another beside it has its name in another case.
-func BesideOtherCase(part string) string {
-	return withSuffix(part, numberedMarkOf(sha256.Sum256([]byte(catalogue.NormalName(part))), 0))
-}
-
 // wgetPartBytes is the longest name of one file or folder that wget leaves whole.
 const wgetPartBytes = 236
 

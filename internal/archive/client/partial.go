@@ -4,6 +4,7 @@ package client
 // They write the same bytes there. But each may remove or rename it, so a run gives the item's name only to the file that it has checked.
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -23,11 +24,11 @@ var (
 )
 
 // write calls fill to complete a temporary file beside the target, and then renames it.
-func (d *Download) write(t target, fill func(*os.File) error) error {
+func (d *Download) write(ctx context.Context, t target, fill func(*os.File) error) error {
 	dir, name := d.place(t)
-	err := d.writeOnce(t, fill)
+	err := d.writeOnce(ctx, t, fill)
 	for err == errTaken && compare(dir, name, t.Item) != nil {
-		err = d.writeOnce(t, fill)
+		err = d.writeOnce(ctx, t, fill)
 	}
 	if err == errTaken {
 		setDate(dir, name, t) // this run may have written to it since the other named it
@@ -37,7 +38,7 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 	return syncFolder(dir, filepath.Dir(name))
 }
 
-func (d *Download) writeOnce(t target, fill func(*os.File) error) error {
+func (d *Download) writeOnce(ctx context.Context, t target, fill func(*os.File) error) error {
 	dir, name := d.place(t)
 	id := sha256.Sum256(append(t.Hash[:], t.name...))
 	partial := filepath.Join(filepath.Dir(name), fmt.Sprintf(".umbra-%x.part", id[:8]))
@@ -60,17 +61,17 @@ func (d *Download) writeOnce(t target, fill func(*os.File) error) error {
 		}
 		return err
 	}
-	return d.giveName(t, partial, f)
+	return d.giveName(ctx, t, partial, f)
 }
 
 // giveName renames a target's complete temporary file, and closes it.
-func (d *Download) giveName(t target, partial string, f *os.File) error {
+func (d *Download) giveName(ctx context.Context, t target, partial string, f *os.File) error {
 	dir, name := d.place(t)
 	naming := &d.naming[maphash.String(namingSeed, catalogue.FoldName(t.name))%uint64(len(d.naming))]
 	naming.Lock()
 	defer naming.Unlock()
 	// Another program, or another item on a disk that ignores case, may have taken the name since it was checked.
-	if compare(dir, name, t.Item) == ErrDiffers && d.mayReplace(t) != nil {
+	if compare(dir, name, t.Item) == ErrDiffers && d.mayReplace(ctx, t) != nil {
 		dir.Remove(partial)
 		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
 	}

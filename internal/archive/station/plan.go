@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"umbra/internal/base/secret"
+	"umbra/internal/net/identity"
 )
 
 // Plan reports what Add would do with a job. It calls nobody and writes nothing.
-func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
+func Plan(ctx context.Context, job AddJob, broadcast identity.Key, emit func(AddEvent)) error {
 	if err := job.Check(); err != nil {
 		return err
 	}
@@ -21,7 +22,7 @@ func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
 	opened, err := os.Open(job.Receipt)
 	if err == nil {
 		defer opened.Close()
-		receipt, err = ReadReceipt(opened)
+		receipt, err = readReceiptOf(opened, broadcast)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return &os.PathError{Op: "receipt", Path: job.Receipt, Err: err}

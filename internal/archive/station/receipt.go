@@ -234,6 +234,14 @@ type ReceiptWriter struct {
 	unwritten bytes.Buffer
 }
 
+func readReceiptOf(f *os.File, broadcast identity.Key) (*Receipt, error) {
+	r, err := ReadReceipt(f)
+	if err == nil && r.Link.Key != nil && identity.Key(r.Link.Key) != broadcast {
+		err = errors.New("it is a receipt of another broadcast")
+	}
+	return r, err
+}
+
 // OpenReceipt returns what a receipt file holds, and a writer for more. It creates the
 // file, and refuses one that is something else or of another broadcast.
 func OpenReceipt(path string, broadcast identity.Key) (*Receipt, *ReceiptWriter, error) {
@@ -241,10 +249,7 @@ func OpenReceipt(path string, broadcast identity.Key) (*Receipt, *ReceiptWriter,
 	if err != nil {
 		return nil, nil, err
 	}
-	r, err := ReadReceipt(f)
-	if err == nil && r.Link.Key != nil && identity.Key(r.Link.Key) != broadcast {
-		err = errors.New("it is a receipt of another broadcast")
-	}
+	r, err := readReceiptOf(f, broadcast)
 	if end, _ := f.Seek(0, io.SeekEnd); err == nil && end > 0 {
 		var first, last [1]byte
 		f.ReadAt(first[:], 0)
