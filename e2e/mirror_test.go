@@ -294,7 +294,7 @@ func TestTheArchivesFilesAnswerOddRequestsRightly(t *testing.T) {
 	packer.Write(o.files["east/lights/0.fits"])
 	packer.Close()
 	packed.Bytes()[10] |= 6 // a block of no known type
-	o.add("east", map[string][]byte{"damaged.fits.gz": packed.Bytes(), "dark": {0}, "twin": {0}, "private": {1}})
+	o.add("east", map[string][]byte{"damaged.fits.gz": packed.Bytes(), "dark": {0}, "twin": {0}, "private": {1}}, "--include-unsearched")
 	rows := map[string]listedRow{}
 	for _, row := range o.awaitListed(18) {
 		rows[filepath.Base(row.Item)] = row

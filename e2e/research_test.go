@@ -51,13 +51,13 @@ func (o *observatory) atOrigin(command string, args ...string) string {
 	return archiveText(o.t, append([]string{command, "--data", o.origin.data}, args...)...)
 }
 
-func (o *observatory) add(telescope string, files map[string][]byte) {
+func (o *observatory) add(telescope string, files map[string][]byte, flags ...string) {
 	dir := filepath.Join(o.t.TempDir(), "lights")
 	for name, content := range files {
 		writeOld(o.t, filepath.Join(dir, name), content)
 		o.files[telescope+"/lights/"+name] = content
 	}
-	o.atOrigin("add", "--telescope", telescope, dir)
+	o.atOrigin("add", append(flags, "--telescope", telescope, dir)...)
 }
 
 // refused runs "umbra archive ...", which must fail and say why.
