@@ -18,6 +18,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
+- [`--exclude '*.txt,*.log'` left nothing out](exclude-list-matches-nothing.md)
 - [ffmpeg drops pictures of the replay at a fork](ffmpeg-drops-a-forks-pictures.md)
 - [A clean stop lost files that waited for their turn at the disk](flush-skips-files.md)
 - [An origin whose upload is full leaves waiting seconds unarchived](full-origin-leaves-seconds-waiting.md)

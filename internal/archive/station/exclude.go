@@ -19,8 +19,8 @@ var systemFiles = []string{"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.
 
 var errHidden = errors.New("it is hidden, or the system's own; --include-hidden adds it")
 
-// otherDialect finds what other programs' patterns have, and what would silently match nothing here.
-var otherDialect = regexp.MustCompile(`\{.*,.*\}|\\[\pL\pN]|^~[^/]*/`)
+// otherDialect finds what other programs' patterns have, and what would silently match nothing here. That includes a list, and quotes that cmd.exe has passed on.
+var otherDialect = regexp.MustCompile(`\{.*,.*\}|\\[\pL\pN]|^~[^/]*/|\*\.\w+[,;| ]+\S*\*|^'.*'$|^".*"$`)
 
 // parts are the folders and the last name of a path or a pattern, in the form in which they are compared.
 type parts []string
@@ -155,7 +155,7 @@ func (j *AddJob) checkExcludes() error {
 		_, malformed := catalogue.MatchGlob(filepath.ToSlash(text), "")
 		switch {
 		case text == "" || missing != nil && (malformed != nil || otherDialect.MatchString(filepath.ToSlash(text))):
-			return fmt.Errorf("--exclude %q is not a pattern such as '*.txt' or 'darks/*'. Write folders with /, spell out ~, and repeat the flag for several patterns", e.pattern)
+			return fmt.Errorf("--exclude %q is not a pattern such as '*.txt' or 'darks/*'. Write folders with /, spell out ~, leave no quotes in it, and repeat the flag for several patterns", e.pattern)
 		case isPath && !slices.ContainsFunc(j.Paths, e.reaches):
 			return fmt.Errorf("--exclude %q can match nothing, because it lies outside the paths that are added", e.pattern)
 		case isPath && missing != nil && !j.Watch && !strings.ContainsAny(text, "*?["):
