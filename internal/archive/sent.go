@@ -10,6 +10,7 @@ import (
 // SentSeconds is what an origin's archive knows of senders' seconds. The methods are those of registrar.Registrar.
 type SentSeconds interface {
 	FateOf(sent.Second) sent.Fate
+	LeadsIn(sent.ID) bool
 	HadPicture(at unit.Instant) (had, known bool)
 	ReachesQuorum() bool
 	UnreadFor() time.Duration

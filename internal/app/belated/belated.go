@@ -233,7 +233,11 @@ const (
 )
 
 // needFor returns the need for all of a second. The show wants a telescope in reserve only while it has no other picture.
+// Whatever was chosen, it wants the seconds without which one of its own cannot be decoded.
 func (j judge) needFor(s sent.Second, made unit.Instant) need {
+	if j.archive.LeadsIn(s.ID) {
+		return needed
+	}
 	switch min(j.standingOf(s.Telescope, made), j.standingOf(s.Telescope, made.Add(s.Span))) {
 	case director.Chosen:
 		return needed

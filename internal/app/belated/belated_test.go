@@ -39,7 +39,7 @@ func cutsAt(cuts map[unit.Instant]string) director.Choices {
 
 func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
 	const now, then = 100e9, 3700e9
-	j := judge{node: new(failover.Broadcaster), local: now, choices: cutsAt(map[unit.Instant]string{then - 9e9: "south", then: "north", then + 1: "east"})}
+	j := judge{node: new(failover.Broadcaster), local: now, archive: picturesUntil{}, choices: cutsAt(map[unit.Instant]string{then - 9e9: "south", then: "north", then + 1: "east"})}
 	needFor := func(telescope string) need { return j.needFor(sent.Second{Telescope: telescope}, now) }
 	for telescope, want := range map[string]need{"west": needless, "south": needless, "east": needed} {
 		if got := needFor(telescope); got != want {
@@ -135,6 +135,27 @@ func TestAReserveLearnsSoonAfterAnEndWhetherItIsNeeded(t *testing.T) {
 		j := judge{node: new(failover.Broadcaster), local: c.now, archive: picturesUntil{end: c.picturesEnd}, offAir: offair.Stretches{{From: ended, To: unit.Never}}}
 		if got := j.needAt(c.at); got != c.want {
 			t.Errorf("%s: the need is %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func (picturesUntil) LeadsIn(sent.ID) bool { return false }
+
+// beginningAt is an archive whose first second of a tape has no keyframe.
+type beginningAt struct {
+	archive.SentSeconds
+	number uint32
+}
+
+func (b beginningAt) LeadsIn(id sent.ID) bool { return id.Number+1 == b.number }
+
+// A stand-in goes on air from its last keyframe, which is older than the note of that choice.
+func TestTheSecondThatAnArchivedOneDependsOnIsNeeded(t *testing.T) {
+	j := judge{node: new(failover.Broadcaster), local: 60e9, archive: beginningAt{number: 21}, choices: cutsAt(map[unit.Instant]string{1e9: "east", 21e9: "west"})}
+	for number, want := range map[uint32]need{19: needless, 20: needed, 21: needed} {
+		s := sent.Second{ID: sent.ID{Tape: 1, Number: number}, Telescope: "west"}
+		if got := j.needFor(s, unit.Instant(number)*1e9); got != want {
+			t.Errorf("the need for second %d is %d, not %d", number, got, want)
 		}
 	}
 }

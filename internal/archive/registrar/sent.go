@@ -31,6 +31,8 @@ type sentSeconds struct {
 	aired    map[int64][]chunk.Moment // by airedSlot, of chunks from any source
 	// uncounted has the prints of the archived chunks that have more pictures than can be counted.
 	uncounted map[sent.ID][]uint32
+	// dependent says of each held or archived second whether it begins with no keyframe.
+	dependent map[sent.ID]bool
 	// airedUntil is the date of the live stream's newest chunk.
 	airedUntil unit.Instant
 	// continued has the date of each chunk that is no break, under the number of the chunk before. A long exposure lasts until then.
@@ -73,7 +75,7 @@ func (s *sentSeconds) lock() {
 	s.mu.Lock()
 	if s.held == nil {
 		s.held, s.archived, s.aired = map[sent.ID]heldSecond{}, map[sent.ID]uint8{}, map[int64][]chunk.Moment{}
-		s.continued, s.uncounted = map[uint64]unit.Instant{}, map[sent.ID][]uint32{}
+		s.continued, s.uncounted, s.dependent = map[uint64]unit.Instant{}, map[sent.ID][]uint32{}, map[sent.ID]bool{}
 	}
 }
 
@@ -91,6 +93,7 @@ func (s *sentSeconds) hold(c *chunk.Chunk, record chain.Record) {
 	}
 	if !id.IsZero() && pictures.Count >= s.held[id].pictures.Count {
 		s.held[id] = heldSecond{name: catalogue.ChunkName(c.Run, c.Seq), pictures: pictures}
+		s.dependent[id] = content.Settings == nil
 	}
 }
 
@@ -105,7 +108,7 @@ func (s *sentSeconds) noteArchived(it catalogue.Item) {
 	if id.IsZero() {
 		return
 	}
-	s.archived[id] = max(s.archived[id], it.Facts.Count)
+	s.archived[id], s.dependent[id] = max(s.archived[id], it.Facts.Count), it.Facts.Start == catalogue.NoKeyframe
 	if it.Facts.Count == math.MaxUint8 {
 		s.uncounted[id] = append(s.uncounted[id], it.Facts.Print)
 	}
@@ -166,6 +169,14 @@ func (r *Registrar) FateOf(second sent.Second) sent.Fate {
 		return sent.Wanted
 	}
 	return sent.Held
+}
+
+// LeadsIn reports whether the next second of a tape is held or archived, and cannot be decoded without this one.
+func (r *Registrar) LeadsIn(id sent.ID) bool {
+	s := &r.stream.feed.sent
+	s.lock()
+	defer s.mu.Unlock()
+	return s.dependent[sent.ID{Tape: id.Tape, Number: id.Number + 1}]
 }
 
 // HadPicture reports whether the show had any source at some time. That it had none is known only once a later chunk is whole.

@@ -34,3 +34,16 @@ func TestTheStartOfAVeryFastCamerasSecondIsNotTakenForAllOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondLeadsInToAnArchivedOneWithNoKeyframe(t *testing.T) {
+	r := &Registrar{stream: &stream{feed: NewFeed()}}
+	for number, start := range map[uint32]catalogue.ChunkStart{5: catalogue.NoKeyframe, 9: catalogue.Keyframe} {
+		link := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 7, Number: number}, 0)}.Link()
+		r.stream.feed.sent.noteArchived(catalogue.Item{File: &catalogue.File{Seq: 1, Facts: catalogue.ChunkFacts{Link: link, Start: start}}})
+	}
+	for number := range uint32(12) {
+		if got := r.LeadsIn(sent.ID{Tape: 7, Number: number}); got != (number == 4) {
+			t.Errorf("for second %d it says %v", number, got)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func filled(show, tape []*second, onlyOnward bool) (full []*second) {
 	return append(full, show...)
 }
 
-// withLeadIns adds the seconds of a tape that its live ones in the show cannot be decoded without, though another source was on air then.
+// withLeadIns adds the seconds of a tape that its others in the show cannot be decoded without, though another source was on air then.
 func withLeadIns(show, tape []*second) []*second {
 	from := len(tape) // the first second that the next one needs, and that may be lacking
 	for i, s := range tape {
@@ -120,7 +120,7 @@ func withLeadIns(show, tape []*second) []*second {
 		} else if i > 0 && !s.continuesTape(tape[i-1]) {
 			from = len(tape)
 		}
-		if !s.inShow || s.run.late {
+		if !s.inShow {
 			continue
 		}
 		for j := i - 1; j >= from; j-- {

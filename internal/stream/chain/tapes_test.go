@@ -126,3 +126,13 @@ func TestATelescopeThatReturnsBeforeItsNextKeyframeHasEachSecondOnce(t *testing.
 		t.Errorf("the show has %v, of which %v continue, with %v", places, part.Continues, part.Notes)
 	}
 }
+
+// The origin that showed B has lost its chunks, so B's sender has brought them late.
+func TestALateSecondInTheShowHasItsKeyframe(t *testing.T) {
+	live, late := tapeRun(1, false, "A1 A2 A3"), tapeRun(2, true, "B3 B4 B5")
+	late[1].Keyframe = false
+	all := append(live, late...)
+	if part := PartOf(all, Options{Clocks: ClocksOf(all)}); len(part.Show) != len(all) {
+		t.Errorf("the show has %d of %d seconds, with %v", len(part.Show), len(all), part.Notes)
+	}
+}

@@ -33,6 +33,8 @@ func (c *second) describe(chunk []byte) {
 	if isVideo {
 		pictures := media.PicturesOf(chunk)
 		c.pictures, c.print = pictures.Count, pictures.Print
+		_, _, err := media.InitOf(chunk)
+		c.keyframe = err == nil
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *Spool) BeginChunk(st ingest.Start) {
 	s.own.known = s.own.known.with(s.own.last)
 	late := time.Since(st.Made)
 	id := sent.ID{Tape: s.own.id, Number: s.own.last}
-	c := &second{ID: id, tape: s.own, start: st, header: header{
+	c := &second{ID: id, tape: s.own, start: st, keyframe: st.Keyframe, header: header{
 		Made: s.cfg.Now().Add(-late), Lead: st.Lead + st.Held + st.Unread, Late: max(0, late), Delay: st.Delay, Given: s.cfg.Given, Of: secondFile(id),
 	}}
 	if st.Delay == slicer.Unexplained {

@@ -288,3 +288,41 @@ func TestATapeThatMetNoOriginIsNotOfferedWithWrongDates(t *testing.T) {
 		knownbug.Open(t, "If a sender's computer has a wrong clock, and restarts before the sender has ever reached an origin, the archive may misplace that recording.", seen)
 	})
 }
+
+func TestAnUnwantedSecondStaysWhileOneThatDependsOnItMayBeArchived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, fakedisk.New())
+		s.Compare(Comparison{})
+		record(s, 3)
+		answer := func(fates ...sent.Fate) {
+			for i, second := range s.Owed(0, len(fates)) {
+				s.Settle(second.ID, fates[i])
+			}
+		}
+		answer(sent.Unwanted, sent.Unwanted, sent.Unconfirmed)
+		if got := s.Status(); got.Seconds != 3 || got.Unconfirmed != 3 {
+			t.Errorf("while the last is unconfirmed it has %+v", got)
+		}
+		answer(sent.Unwanted, sent.Unwanted, sent.Archived)
+		expect(t, s, "[1:3 2:3] lost 0")
+		answer(sent.Unwanted, sent.Wanted)
+		answer(sent.Unwanted, sent.Archived)
+		expect(t, s, "[1:3] lost 0")
+	})
+}
+
+func TestAReserveWithNoKeyframesStillLetsItsSecondsGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, fakedisk.New())
+		s.Compare(Comparison{})
+		record(s, 30)
+		for range 2 {
+			for _, second := range s.Owed(0, s.Status().Seconds-1) {
+				s.Settle(second.ID, sent.Unwanted)
+			}
+		}
+		if got := s.Status().Seconds; got != 1+longestLeadIn {
+			t.Errorf("it holds %d seconds", got)
+		}
+	})
+}

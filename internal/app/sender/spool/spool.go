@@ -104,9 +104,11 @@ type second struct {
 	described bool
 	// askedAs is the Delay with which Owed last listed it.
 	askedAs slicer.Delay
-	// unconfirmed says that its last fate was sent.Unconfirmed.
-	unconfirmed bool
-	saved       bool
+	// answer is its last fate.
+	answer sent.Fate
+	// keyframe says that it begins with one.
+	keyframe bool
+	saved    bool
 
 	// These are for the own tape.
 	start    ingest.Start
@@ -196,9 +198,11 @@ func (s *Spool) Status() Status {
 		Seconds: len(s.owed), Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, CrowdedOut: s.crowdedOut,
 		GrewAt: s.grewAt, Trouble: cmp.Or(s.trouble, s.unreadable), Unscanned: s.folder == unscanned,
 	}
-	for _, c := range s.owed {
+	unconfirmed := false
+	for _, c := range slices.Backward(s.owed) {
 		status.Bytes += c.size
-		if c.unconfirmed {
+		// One that is owed though it is unwanted waits for the next.
+		if unconfirmed = c.answer == sent.Unconfirmed || c.answer == sent.Unwanted && unconfirmed; unconfirmed {
 			status.Unconfirmed++
 		}
 	}
