@@ -52,3 +52,33 @@ func TestADropsSecondsKeepTheirPlaceBesideAnEndThoughTheOriginsClockIsSet(t *tes
 		})
 	}
 }
+
+// By the clock that dated the sender's seconds, the cut is an hour in the future.
+func TestAReserveGetsItsAnswerThoughItsTelescopeIsCutToOnALaterClock(t *testing.T) {
+	labPath := buildLab(t)
+	t.Parallel()
+	origin := startOrigin(t, "--telescope", "east,west")
+	for range 3 {
+		startKeeper(t, origin.Link)
+	}
+	cutTo := func(telescope int, name string) {
+		camera := numberedCamera(t, 0, origin.Telescopes[telescope].RTMPURL)
+		origin.waitOnAir(name)
+		origin.control("cut", fmt.Sprintf(`{"name":%q}`, name), 204)
+		camera.stop()
+	}
+	line := newDroppingLine(t, origin)
+	site := startNode(t, umbra(t, "send", line.link, "--key", origin.Telescopes[1].RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+	awaitSender(site.process, sender.NoEncoder)
+	cutTo(0, "east")
+	line.down.Store(true)
+	start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 1000, 2)+" -c copy -f flv "+site.RTMPURL)).wait()
+	eventually(t, "the sender to have the clip", func() bool { return senderStatus(site.process).Seconds >= 2 })
+
+	origin.stop()
+	origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, `UMBRA_LAB={"skew_s":3600}`)
+	origin.startAgain()
+	cutTo(1, "west")
+	line.down.Store(false)
+	eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
+}

@@ -109,7 +109,7 @@ func (a Archive) judge(use func(judge)) {
 	j.paired = seconds.HasHadTwoOrigins()
 	var logged []decision.Decision
 	for _, s := range log.Settings {
-		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind || d.IsTimeOffAir() {
+		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind || d.Key.Kind() == decision.ChosenOnKind || d.IsTimeOffAir() {
 			logged = append(logged, d)
 		}
 	}
@@ -152,7 +152,10 @@ func (j judge) start(s sent.Second) slicer.Start {
 
 // onClockOf returns the judge with its dates on the clock that has dated a second.
 func (j judge) onClockOf(s sent.Second) judge {
-	if j.step = s.Former.Step; j.step != 0 {
+	if j.step = s.Former.Step; j.step == 0 && j.node.HasMetClock(s.Former.Run) {
+		j.step = j.node.AheadOf(s.Former.Run) // the sender's computer has restarted, so it could not measure that
+	}
+	if j.step != 0 {
 		j.offAir = onFormerClock(j.offAir, j.step, j.node.HasMetClock(s.Former.Run), j.endsHere)
 	}
 	return j
@@ -173,7 +176,7 @@ func onFormerClock(all offair.Stretches, step time.Duration, met bool, own offai
 // signedLater returns how much a second's date moves when it is signed. Readers compare two clocks only if they have met.
 func (j judge) signedLater(s sent.Second) time.Duration {
 	if j.node.HasMetClock(s.Former.Run) {
-		return s.Former.Step
+		return j.step
 	}
 	return 0
 }
@@ -193,9 +196,7 @@ func (j judge) fate(s sent.Second) sent.Fate {
 	need := max(j.needFor(s, first.Made), j.needFor(s, last.Made))
 	switch fate := fateOf(j.offAir.Judge(timing)); {
 	case fate == sent.Unwanted || need == needless:
-		if !j.isChosenInFuture(s.Telescope) {
-			return j.refusal(last.Made.Add(last.Span))
-		}
+		return j.refusal(last.Made.Add(last.Span))
 	case need == tooSoon:
 	case j.closed:
 		return sent.Closed
@@ -238,7 +239,8 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	if j.archive.LeadsIn(s.ID) {
 		return needed
 	}
-	switch min(j.standingOf(s.Telescope, made), j.standingOf(s.Telescope, made.Add(s.Span))) {
+	choices := j.choices.Redated(func(d director.ChoiceDate) unit.Instant { return j.dateOfChoice(d, s.Former.Run, made) })
+	switch min(choices.StandingOf(s.Telescope, made), choices.StandingOf(s.Telescope, made.Add(s.Span))) {
 	case director.Chosen:
 		return needed
 	case director.InReserve:
@@ -247,12 +249,20 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	return needless
 }
 
-func (j judge) standingOf(telescope string, at unit.Instant) director.Standing {
+// dateOfChoice puts a choice on the clock of a second that was made at some time. former names that clock if the broadcast has left it.
+func (j judge) dateOfChoice(d director.ChoiceDate, former uint64, made unit.Instant) unit.Instant {
 	future := j.now().Add(settledAfter)
-	if standing, setBack := j.choices.StandingSinceSetBack(telescope, future); setBack && j.step == 0 && at < future {
-		return standing
+	switch {
+	case j.step != 0 && d.Clock == former && former != 0:
+	case j.node.HasMetClock(d.Clock):
+		d.At = d.At.Add(j.node.AheadOf(d.Clock) - j.step)
+	case j.step > 0 && d.At > future, j.step < 0 && d.SetBack: // it can only be from after the step
+		d.At = d.At.Add(-j.step)
 	}
-	return j.choices.StandingOf(telescope, at)
+	if d.At > future && made < future {
+		return 0 // its clock has been set back since, by an unknown amount
+	}
+	return d.At
 }
 
 func (j judge) needAt(at unit.Instant) need {
@@ -265,12 +275,6 @@ func (j judge) needAt(at unit.Instant) need {
 		return needed
 	}
 	return tooSoon
-}
-
-// isChosenInFuture reports whether a telescope has been chosen by a decision whose date is yet to come. A clock was then set back.
-func (j judge) isChosenInFuture(telescope string) bool {
-	now := j.now()
-	return j.choices.StandingOf(telescope, now) != director.Chosen && j.choices.NamesAfter(telescope, now)
 }
 
 // refusal returns the fate of a second that ends at some time, and that the decisions which this origin has do not want.

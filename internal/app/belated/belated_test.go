@@ -1,7 +1,6 @@
 package belated
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,43 +13,58 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
-	"umbra/lab/knownbug"
 )
 
-// After a clock was set back, each new decision is dated above the last, and so in the future.
-func TestATelescopeIsNotPassedOverWhileACutToItIsDatedInTheFuture(t *testing.T) {
-	const now = 100
-	cuts := cutsAt(map[unit.Instant]string{now - 20: "south", now - 10: "east", now + 10: "west", now + 11: "north"})
-	j := judge{node: new(failover.Broadcaster), local: now, choices: cuts}
-	for telescope, want := range map[string]bool{"south": false, "east": false, "West": true, "north": true} {
-		if got := j.isChosenInFuture(telescope); got != want {
-			t.Errorf("for %s it says %v", telescope, got)
-		}
-	}
+// A cut is one by the operator. Its date is its version, unless that is given.
+type cut struct {
+	telescope     string
+	version, date unit.Instant
+	clock         uint64
 }
 
-func cutsAt(cuts map[unit.Instant]string) director.Choices {
+func choicesOf(cuts ...cut) director.Choices {
 	var all []decision.Decision
-	for at, telescope := range cuts {
-		all = append(all, decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(at)), Value: "cut:" + telescope, Basis: decision.Decided, At: at})
+	for _, c := range cuts {
+		d := decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(c.version)), Value: "cut:" + c.telescope, Basis: decision.Decided, At: c.version}
+		if all = append(all, d); c.date != 0 {
+			d.Key, d.Value = decision.KeyOf(decision.ChosenOnKind, string(d.Key)), fmt.Sprintf("%x %d", c.clock, c.date)
+			all = append(all, d)
+		}
 	}
 	return director.ChoicesAmong(all)
 }
 
-func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
-	const now, then = 100e9, 3700e9
-	j := judge{node: new(failover.Broadcaster), local: now, archive: picturesUntil{}, choices: cutsAt(map[unit.Instant]string{then - 9e9: "south", then: "north", then + 1: "east"})}
-	needFor := func(telescope string) need { return j.needFor(sent.Second{Telescope: telescope}, now) }
-	for telescope, want := range map[string]need{"west": needless, "south": needless, "east": needed} {
-		if got := needFor(telescope); got != want {
-			t.Errorf("the need for %s is %d, not %d", telescope, got, want)
+// expectChosen checks that just one telescope is needed at some time.
+func expectChosen(t *testing.T, j judge, former sent.FormerClock, at unit.Instant, chosen string) {
+	t.Helper()
+	j.node, j.archive, j.step = new(failover.Broadcaster), picturesUntil{}, former.Step
+	for _, telescope := range []string{"north", "east", "south", "west"} {
+		if got := j.needFor(sent.Second{Telescope: telescope, Former: former}, at); (got == needed) != (telescope == chosen) {
+			t.Errorf("at %v the need for %s is %d, and %s was chosen", at.Sub(0), telescope, got, chosen)
 		}
 	}
-	var seen error
-	if needFor("north") == needed {
-		seen = errors.New("north is wanted after the cut to east")
+}
+
+// The clock is set back by an hour at 3710 s. Each later cut has a version just above the last.
+func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
+	const then = 3700e9
+	j := judge{local: 200e9, choices: choicesOf(
+		cut{"south", then - 9e9, then - 9e9, 1}, cut{"north", then, then, 1}, cut{"east", then + 1, 130e9, 2}, cut{"west", then + 2, 150e9, 2},
+	)}
+	for at, chosen := range map[unit.Instant]string{120e9: "north", 140e9: "east", 199e9: "west"} {
+		expectChosen(t, j, sent.FormerClock{}, at, chosen)
 	}
-	knownbug.Open(t, "After an origin's clock is set back, a telescope that you cut away from is still archived, until the clock has made up that time.", seen)
+	for at, chosen := range map[unit.Instant]string{then - 5e9: "south", then + 5e9: "north"} {
+		expectChosen(t, j, sent.FormerClock{Run: 1, Step: -time.Hour}, at, chosen)
+	}
+}
+
+// The backup has taken over with a clock that is an hour ahead. By the former clock, its cuts are still to come.
+func TestASecondOnAFormerClockIsJudgedThoughItsTelescopeIsCutToLater(t *testing.T) {
+	j := judge{local: 3700e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"west", 3680e9, 3680e9, 2}, cut{"north", 3690e9, 0, 0})}
+	for at, chosen := range map[unit.Instant]string{60e9: "east", 85e9: "west", 95e9: "north"} {
+		expectChosen(t, j, sent.FormerClock{Run: 1, Step: time.Hour}, at, chosen)
+	}
 }
 
 // The break was from 20 s to 40 s by the clock that dated the sender's seconds, and the origin's clock is now an hour ahead of that.
@@ -151,7 +165,7 @@ func (b beginningAt) LeadsIn(id sent.ID) bool { return id.Number+1 == b.number }
 
 // A stand-in goes on air from its last keyframe, which is older than the note of that choice.
 func TestTheSecondThatAnArchivedOneDependsOnIsNeeded(t *testing.T) {
-	j := judge{node: new(failover.Broadcaster), local: 60e9, archive: beginningAt{number: 21}, choices: cutsAt(map[unit.Instant]string{1e9: "east", 21e9: "west"})}
+	j := judge{node: new(failover.Broadcaster), local: 60e9, archive: beginningAt{number: 21}, choices: choicesOf(cut{telescope: "east", version: 1e9}, cut{telescope: "west", version: 21e9})}
 	for number, want := range map[uint32]need{19: needless, 20: needed, 21: needed} {
 		s := sent.Second{ID: sent.ID{Tape: 1, Number: number}, Telescope: "west"}
 		if got := j.needFor(s, unit.Instant(number)*1e9); got != want {

@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 // newChoices returns lasting copies of the latest cut and of what last went on air, if the set lacks them. Both origins make the same.
@@ -28,23 +29,75 @@ func choiceOf(d decision.Decision) decision.Decision {
 	return d
 }
 
+// leastSetBack is more than a control's date and a note's can be out of order on one clock.
+const leastSetBack = 3 * time.Second
+
+// chosenOnFormat is the value of a decision of decision.ChosenOnKind: a clock, and a date on it.
+const chosenOnFormat = "%x %d"
+
+func chosenOnKey(choice decision.Decision) decision.Key {
+	return decision.KeyOf(decision.ChosenOnKind, string(choice.Key))
+}
+
+// dated returns a cut, a note of what went on air or the copy of one, together with when it was made. A clock that was set back makes its version later than that.
+func dated(d decision.Decision, clock uint64, now unit.Instant) []decision.Decision {
+	choice := d
+	if d.Key.Kind() != decision.ChosenKind {
+		choice = choiceOf(d)
+	}
+	return []decision.Decision{d, {Key: chosenOnKey(choice), Value: fmt.Sprintf(chosenOnFormat, clock, min(now, d.At)), Basis: decision.Decided, At: d.At}}
+}
+
+// clockRun names the clock that gives the broadcast's time here.
+func (d *Director) clockRun() (run uint64) {
+	d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { run = node.ClockRun() })
+	return run
+}
+
 // A choice is a cut by the operator, or a telescope going on air.
 type choice struct {
-	at        unit.Instant
+	when      ChoiceDate
 	isCut     bool
 	telescope string
 }
 
-// Choices are in the order of their times.
+// ChoiceDate says when a choice was made.
+type ChoiceDate struct {
+	At unit.Instant
+	// Clock is the one that gave At. It is zero if that is not known, and At is then the choice's version.
+	Clock uint64
+	// SetBack says that an earlier choice had a later date.
+	SetBack bool
+}
+
+// Choices are in the order in which they were made.
 type Choices []choice
 
 // ChoicesAmong picks them from decisions in any order. The archive's log has older ones than a set keeps.
 func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
+	dates := map[decision.Key]string{}
+	for _, d := range decisions {
+		if d.Key.Kind() == decision.ChosenOnKind {
+			dates[d.Key] = d.Value
+		}
+	}
 	for _, d := range slices.SortedFunc(slices.Values(decisions), decision.Compare) {
 		if d.Key.Kind() == decision.ChosenKind {
+			when := ChoiceDate{At: d.At}
+			fmt.Sscanf(dates[chosenOnKey(d)], chosenOnFormat, &when.Clock, &when.At) // the first five releases noted neither
+			when.SetBack = d.At.Sub(when.At) > leastSetBack
 			key, telescope, _ := strings.Cut(d.Value, ":")
-			choices = append(choices, choice{d.At, decision.Key(key) == cutKey, telescope})
+			choices = append(choices, choice{when, decision.Key(key) == cutKey, telescope})
 		}
+	}
+	return choices
+}
+
+// Redated returns the choices with other dates, in the same order.
+func (choices Choices) Redated(date func(ChoiceDate) unit.Instant) Choices {
+	choices = slices.Clone(choices)
+	for i, c := range choices {
+		choices[i].when.At = date(c.when)
 	}
 	return choices
 }
@@ -80,8 +133,7 @@ func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
 	standing := Chosen
 	for i, c := range choices {
 		switch {
-		case c.at > at:
-			return standing
+		case c.when.At > at:
 		case strings.EqualFold(c.telescope, telescope):
 			standing = Chosen
 		case c.isCut:
@@ -91,21 +143,4 @@ func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
 		}
 	}
 	return standing
-}
-
-// StandingSinceSetBack reports whether some choices are dated in the future, so that a clock must have been set back since.
-// It then returns the best standing that a telescope may have had since. A choice that was made after the setting is dated just above the last, so its time is unknown.
-func (choices Choices) StandingSinceSetBack(telescope string, now unit.Instant) (best Standing, setBack bool) {
-	for i := len(choices) - 1; i >= 0 && choices[i].at > now; i-- {
-		best, setBack = max(best, choices[:i+1].StandingOf(telescope, unit.Never)), true
-		if i > 0 && choices[i].at.Sub(choices[i-1].at) > time.Microsecond {
-			break
-		}
-	}
-	return best, setBack
-}
-
-// NamesAfter reports whether a telescope is cut to, or goes on air, after some time.
-func (choices Choices) NamesAfter(telescope string, at unit.Instant) bool {
-	return slices.ContainsFunc(choices, func(c choice) bool { return c.at > at && strings.EqualFold(c.telescope, telescope) })
 }

@@ -37,3 +37,18 @@ func TestATelescopeStaysChosenUntilTheOperatorCutsAway(t *testing.T) {
 		t.Errorf("it notes %v again", again)
 	}
 }
+
+func TestACutHasItsOwnDateThoughTheClockWasSetBack(t *testing.T) {
+	var set decision.Set
+	for _, c := range []struct {
+		now       unit.Instant
+		telescope string
+	}{{10, "east"}, {3600, "east"}, {50, "west"}} {
+		set = set.Merge(dated(set.Next(c.now, cutKey, c.telescope), 7, c.now)...)
+		set = set.Merge(newChoices(set)...)
+	}
+	choices := ChoicesAmong(set.All())
+	if before, after := choices.StandingOf("west", 40), choices.StandingOf("west", 60); before != PassedOver || after != Chosen {
+		t.Errorf("west has the standing %d before the cut, and %d after it", before, after)
+	}
+}

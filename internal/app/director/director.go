@@ -180,7 +180,9 @@ func (d *Director) apply() {
 	}
 	d.applyTelescopes()
 	d.showDisagreements(s.OriginNow)
-	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
+	for _, note := range d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed) {
+		d.Merge(dated(note, d.clockRun(), s.OriginNow)...)
+	}
 	d.Merge(newChoices(d.Decisions())...)
 	if open {
 		d.log.Write(d.Decisions(), log, d.parts.Archive.Record)

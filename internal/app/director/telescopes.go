@@ -114,6 +114,7 @@ func (d *Director) cut(call httpapi.Call, body named) error {
 			return errStandingBy
 		}
 		dr.putAfter(dr.Get(onAirKey).At, cutKey, strings.TrimSpace(body.Name))
+		dr.made = dated(dr.Get(cutKey), d.clockRun(), dr.now)
 		dr.carryOut = func() error { return d.parts.Ingest.Cut(body.Name) }
 		return nil
 	})

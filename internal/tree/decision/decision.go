@@ -69,9 +69,12 @@ const MarkedKind = "marked"
 // ChosenKind is that of a time at which a telescope was chosen, or went on air.
 const ChosenKind = "chosen"
 
+// ChosenOnKind is that of the clock and the date of such a choice. Its version may be later than that date.
+const ChosenOnKind = "chosen-on"
+
 // isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
 func isHistory(kind string) bool {
-	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind || kind == ChosenKind
+	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind || kind == ChosenKind || kind == ChosenOnKind
 }
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.

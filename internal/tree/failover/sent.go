@@ -25,6 +25,12 @@ func (b *Broadcaster) ClockRun() uint64 { return b.clock.run }
 // HasMetClock reports whether the node has compared its clock with another for sure. Its chunks then tell readers how.
 func (b *Broadcaster) HasMetClock(run uint64) bool { return run != 0 && b.hasMet(run) }
 
+// AheadOf returns how far the clock that Date reads is ahead of one for which HasMetClock holds.
+func (b *Broadcaster) AheadOf(run uint64) time.Duration {
+	lead, _ := b.lead(run)
+	return b.clock.offset - lead
+}
+
 // SourceSilence returns how long ago the source last wrote, up to a minute.
 func (b *Broadcaster) SourceSilence(local unit.Instant) time.Duration {
 	return b.Feed.silence(b.Date(local))

@@ -184,13 +184,18 @@ func (s *Spool) Ahead(id sent.ID, ofOwn time.Duration) time.Duration {
 	return *t.note.Ahead
 }
 
-// Former returns the clock by which Ahead dates a second, if this computer has seen the broadcast leave that.
+// Former returns the clock by which Ahead dates a second, if the broadcast may have left that. Only within one boot can the sender measure the step.
 func (s *Spool) Former(id sent.ID, ofOwn time.Duration) sent.FormerClock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tapeOf(id.Tape)
-	if id.Number > t.note.ResetAfter || t != s.own && !s.isOfThisBoot(t.note) {
+	switch measured, reset := t == s.own || s.isOfThisBoot(t.note), id.Number <= t.note.ResetAfter; {
+	case measured && !reset:
 		return sent.FormerClock{}
+	case !reset:
+		return sent.FormerClock{Run: t.note.Clocks[0]}
+	case !measured:
+		return sent.FormerClock{Run: t.note.FormerClock}
 	}
 	return sent.FormerClock{Run: t.note.FormerClock, Step: ofOwn + s.own.note.Boot.At.Sub(t.note.Boot.At) - t.note.FormerAhead}
 }
