@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,8 +64,10 @@ func TestAReserveGetsItsAnswerThoughItsTelescopeIsCutToOnALaterClock(t *testing.
 	}
 	cutTo := func(telescope int, name string) {
 		camera := numberedCamera(t, 0, origin.Telescopes[telescope].RTMPURL)
-		origin.waitOnAir(name)
-		origin.control("cut", fmt.Sprintf(`{"name":%q}`, name), 204)
+		eventually(t, "a cut to "+name, func() bool {
+			code, _ := post(t, origin.HTTP+"/control/cut", origin.Token, strings.NewReader(fmt.Sprintf(`{"name":%q}`, name)))
+			return code == 204
+		})
 		camera.stop()
 	}
 	line := newDroppingLine(t, origin)

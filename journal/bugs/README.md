@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
+- [A sender got no answer for an hour after the broadcast's clock had changed](choices-had-no-clock.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
 - [A page that had seen an end never turned to its gateway](ended-page-ignores-gateway.md)
 - [`--exclude '*.txt,*.log'` left nothing out](exclude-list-matches-nothing.md)
@@ -28,6 +29,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get --replace` overwrote another frame on a drive that ignores case](get-replaces-other-case.md)
 - [A mirror kept a withdrawn frame whose correction came from a Mac](mirror-keeps-withdrawn-form.md)
 - [A mirror on a drive that ignores case had one of two frames](mirror-merges-cases.md)
+- [The keyframe of wanted seconds was not wanted](keyframe-before-the-choice.md)
 - [A request whose body never came held its connection for good](missing-body-holds-connection.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** A choice's date is also its version, so one that is made after the setting has no true date. Each telescope that may have been chosen is taken, or its seconds on air would be left out. Choices need [a date and a clock of their own](../off-air.md#an-ends-date-is-not-its-version), as ends have. That was not tried.
+**Later.** A choice that was made after the setting still had no true date. It now has [a date and a clock of its own](choices-had-no-clock.md).

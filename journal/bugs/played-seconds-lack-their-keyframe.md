@@ -12,4 +12,4 @@
 
 **Cost.** The replay can go back by up to one keyframe interval there, as viewers do at a cut.
 
-**Still open.** Late seconds that nobody played still go without a displaced keyframe. In the same run, two more played seconds lacked a keyframe that was never archived, after faults at both origins. The console counted three lost chunks. That was not traced.
+**Later.** In the same run, two more played seconds lacked a keyframe that was never archived, after faults at both origins. The console counted three lost chunks. That has [its own entry](keyframe-before-the-choice.md).

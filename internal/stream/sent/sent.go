@@ -43,7 +43,7 @@ type Second struct {
 	Former FormerClock
 }
 
-// FormerClock names such a clock by its chunk.Header.Run. The present one is Step ahead of it.
+// FormerClock names such a clock by its chunk.Header.Run. The present one is Step ahead of it. Step is zero if the sender could not measure it.
 type FormerClock struct {
 	Run  uint64        `cbor:"1,keyasint,omitempty"`
 	Step time.Duration `cbor:"2,keyasint,omitempty"`
