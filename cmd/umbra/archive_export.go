@@ -53,7 +53,7 @@ func newArchiveExport() *cobra.Command {
 				whole, want := p.items, want.fromChunkStart(p.items)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
-				part := want.partOf(p.items, whole, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, EverySender: oneTelescope})
+				part := want.partOf(p.items, whole, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, SeekRepeats: true, EverySender: oneTelescope})
 				p.items, numbers.spare, numbers.listed = part.Show, spareAmong(p.items, part.Show), p.items
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")

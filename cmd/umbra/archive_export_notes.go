@@ -11,7 +11,7 @@ import (
 
 var noteTexts = map[chain.Kind]string{
 	chain.Fork:        "two origins had different pictures at once. The file has these, and the other origin's",
-	chain.Repeat:      "their pictures come twice. A recording was played again, or two origins that never met had different clocks",
+	chain.Repeat:      "their pictures may come twice. A recording was played again, or one origin's clock or feed was far behind the other's",
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
@@ -61,7 +61,7 @@ func parseOrder(text string) (order chain.Order, chosen bool, err error) {
 	return order, false, fmt.Errorf("--order is time or number, not %q", text)
 }
 
-// reportNotes prints where the show is not plain. It returns an error if the file lacks seconds that were on air, or may have them out of order.
+// reportNotes prints where the show is not plain. It returns an error if the file lacks seconds that were on air, or may have them twice or out of order.
 func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error) {
 	for _, n := range notes {
 		switch {
@@ -71,6 +71,8 @@ func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error)
 			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
 		case n.Kind == chain.MaybeOffAir:
 			doubt = errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it")
+		case n.Kind == chain.Repeat:
+			doubt = errors.New("the file was written, but it may have seconds twice: watch it, and leave those out with --from and --to")
 		case n.Kind == chain.Unaccounted:
 			doubt = errUnaccounted
 		case n.Kind == chain.Rivals || n.Kind == chain.MaybeOnAir:

@@ -2,20 +2,22 @@ package tree_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 )
 
-func TestChunksOnTheSideOfASplitWithNextToNobodyCountAsUnseen(t *testing.T) {
+func TestChunksOnTheSideOfASplitWithNobodyCountAsUnseen(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		first, backup int // viewers on each side
 		unseen        bool
-	}{{3, 0, true}, {12, 1, true}, {3, 1, false}, {0, 0, false}} {
+	}{{3, 0, true}, {12, 1, false}, {3, 1, false}, {0, 0, false}} {
 		w := newTwins(t)
 		keeper := w.add(hasIPv4, leafUpload)
 		keeper.config.Origins = w.link()
@@ -74,4 +76,63 @@ func TestAnOriginWhoseFeedIsLateDoesNotTakeTheShowBack(t *testing.T) {
 			t.Errorf("with its feed %v late, the first origin acts: %v", late, acts)
 		}
 	}
+}
+
+// numbersPlayed records which chunks a viewer plays.
+type numbersPlayed struct {
+	*machine
+	seqs []uint64
+}
+
+func (p *numbersPlayed) Play(c *chunk.Chunk) { p.seqs = append(p.seqs, c.Seq) }
+
+func TestTheReplayHasWhatTheSmallSideOfASplitSaw(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	lone := &numbersPlayed{machine: w.add(hasIPv4, leafUpload)}
+	lone.config.Origins = w.link()
+	lone.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: lone.config}, lone), w, lone.machine}
+	w.watch(12)
+	w.run(15 * time.Second)
+	w.isolate(lone.machine, w.backup.machine)
+	w.backup.cutsApart = true
+	w.run(15 * time.Second)
+	if w.backup.node.Acting() == nil {
+		t.Fatal("the backup has not taken over for its side")
+	}
+	w.parted, w.backup.cutsApart = nil, false
+	w.run(10 * time.Second)
+	w.expectAired(lone.seqs)
+}
+
+func (w *twins) expectAired(played []uint64) {
+	_, notes := w.show()
+	for _, n := range notes {
+		if n.Kind == chain.Unaired && slices.ContainsFunc(played, func(seq uint64) bool { return n.From <= seq && seq <= n.To }) {
+			w.t.Errorf("of the chunks %v that one viewer played, some are left out as %v", played, n)
+		}
+	}
+	if len(played) == 0 {
+		w.t.Error("the viewer played nothing")
+	}
+}
+
+func TestTheReplayHasWhatTheFirstJoinerOnOneSideOfASplitSaw(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	keeper := w.add(hasIPv4, leafUpload)
+	keeper.config.Origins = w.link()
+	keeper.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: keeper.config, Keeper: true}, keeper), w, keeper}
+	lone := &numbersPlayed{machine: w.add(hasIPv4, leafUpload)}
+	lone.config.Origins = w.link()
+	w.watch(12)
+	w.run(15 * time.Second)
+	w.isolate(lone.machine, keeper, w.backup.machine)
+	w.backup.cutsApart = true
+	w.run(15 * time.Second)
+	lone.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: lone.config}, lone), w, lone.machine}
+	w.run(15 * time.Second)
+	w.parted, w.backup.cutsApart = nil, false
+	w.run(10 * time.Second)
+	w.expectAired(lone.seqs)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
 	"umbra/internal/tree/failover"
@@ -78,43 +77,4 @@ func TestATakeoverCostsTheSmallPictureNoSecond(t *testing.T) {
 	runWithSmall(15)
 	w.expectActing("after the first origin has died", w.backup, failover.OriginSilent)
 	knownbug.Open(t, "When an origin dies, viewers of the small picture can miss a second or two.", w.missedOf(small, 2))
-}
-
-// numbersPlayed records which chunks a viewer plays.
-type numbersPlayed struct {
-	*machine
-	seqs []uint64
-}
-
-func (p *numbersPlayed) Play(c *chunk.Chunk) { p.seqs = append(p.seqs, c.Seq) }
-
-func TestTheReplayHasWhatTheSmallSideOfASplitSaw(t *testing.T) {
-	t.Parallel()
-	w := newTwins(t)
-	lone := &numbersPlayed{machine: w.add(hasIPv4, leafUpload)}
-	lone.config.Origins = w.link()
-	lone.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: lone.config}, lone), w, lone.machine}
-	w.watch(12)
-	w.run(15 * time.Second)
-	w.isolate(lone.machine, w.backup.machine)
-	w.backup.cutsApart = true
-	w.run(15 * time.Second)
-	if w.backup.node.Acting() == nil {
-		t.Fatal("the backup has not taken over for its side")
-	}
-	w.parted, w.backup.cutsApart = nil, false
-	w.run(10 * time.Second)
-
-	_, notes := w.show()
-	leftOut := 0
-	for _, seq := range lone.seqs {
-		if slices.ContainsFunc(notes, func(n chain.Note) bool { return n.Kind == chain.Unaired && n.From <= seq && seq <= n.To }) {
-			leftOut++
-		}
-	}
-	var seen error
-	if leftOut > 0 {
-		seen = fmt.Errorf("%d chunks that one viewer of 13 played are left out as unaired", leftOut)
-	}
-	knownbug.Open(t, "If under a tenth of the audience saw other pictures during a split, the replay and `export` leave those out.", seen)
 }

@@ -33,6 +33,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request whose body never came held its connection for good](missing-body-holds-connection.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)
+- [`export` had seconds twice, and exited with 0](seconds-twice-with-exit-0.md)
 - [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
 - [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)
 - [With keyframes over 30 s apart, the small picture stood still](rare-keyframes-still-small-picture.md)
@@ -61,6 +62,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`export`, `verify` and wget refused three things that were right](three-false-refusals-of-clients.md)
 - [Mirrors of two editions made a peer fetch their lists again and again](two-editions-refetch.md)
 - [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)
+- [What a few viewers saw in a split left the replay](small-side-left-the-replay.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)

@@ -10,6 +10,6 @@
 
 **Other options and wrong turns.** Marking every chunk of a show with no people as unseen would lose the preference for a side that has only gateways.
 
-**Test.** TestChunksOnTheSideOfASplitWithNextToNobodyCountAsUnseen.
+**Test.** TestChunksOnTheSideOfASplitWithNobodyCountAsUnseen.
 
 **Cost.** The census takes 5 s, so a split's first seconds count as seen on both sides. The players of a gateway are not counted.

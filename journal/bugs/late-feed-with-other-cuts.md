@@ -8,7 +8,7 @@
 
 **Fix.** They look within eight chunks.
 
-**Test.** TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared
+**Test.** TestRunsThatShareNoCutGiveEachPictureOnceOrAreNamed
 
 **Cost.** At a true fork of two direct encoders, a reader fetches up to 26 chunks in place of 11. TestAForkOfOtherPicturesIsKeptAfterAFewAreRead has the new bound.
 

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
 )
 
 // cutAt returns a run's chunks, which begin and end at the given pictures. There are ten a second, and Opening is a picture's number.
@@ -131,11 +129,11 @@ func TestALateSecondThatFollowsAShortChunkIsJudgedAtTheWholeOne(t *testing.T) {
 	}
 }
 
-func TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared(t *testing.T) {
+func TestRunsThatShareNoCutGiveEachPictureOnceOrAreNamed(t *testing.T) {
 	for name, c := range map[string]struct {
 		later time.Duration
 		read  Reader
-		open  bool
+		named bool
 	}{
 		"dated 4 s apart": {4 * time.Second, readCut, false},
 		"dated 6 s apart": {6 * time.Second, readCut, false},
@@ -148,22 +146,29 @@ func TestRunsThatShareNoCutGiveEachPictureOnceThoughTheyCannotBeCompared(t *test
 			p.Time = p.Time.Add(c.later)
 			places = append(places, p)
 		}
-		show, notes := ShowWith(places, c.read)
+		part := PartOf(places, Options{Clocks: ClocksOf(places), Read: c.read, SeekRepeats: true})
 		var pictures []uint32
-		for _, p := range show {
+		for _, p := range part.Show {
 			pictures = append(pictures, readCut(p)...)
 		}
 		if distinct := slices.Compact(slices.Sorted(slices.Values(pictures))); len(distinct) != 115 {
 			t.Fatalf("%s: the show has %d of 115 pictures", name, len(distinct))
 		}
-		var seen error
-		if len(pictures) > 115+10 { // a player trims the one chunk in which the runs overlap
-			seen = fmt.Errorf("%s: the show has %d pictures for 115, with %v", name, len(pictures), notes)
+		twice := len(pictures) > 115+10 // a player trims the one chunk in which the runs overlap
+		if named := slices.ContainsFunc(part.Notes, func(n Note) bool { return n.Kind == Repeat }); twice != c.named || named != c.named {
+			t.Errorf("%s: the show has %d pictures for 115, with %v", name, len(pictures), part.Notes)
 		}
-		if c.open {
-			knownbug.Open(t, "If two origins cut one stream at different pictures, and their dates differ by over 8 s or those chunks cannot be fetched, the replay has those seconds twice.", seen)
-		} else if seen != nil {
-			t.Error(seen)
-		}
+	}
+}
+
+func TestAForkOfOtherPicturesIsNoRepeat(t *testing.T) {
+	places := cutAt(1, false, 0, 10, 20, 30, 40)
+	for _, p := range cutAt(2, false, 515, 525, 535, 545) {
+		p.Time = p.Time.Add(-50 * time.Second)
+		places = append(places, p)
+	}
+	notes := PartOf(places, Options{Clocks: ClocksOf(places), Read: readCut, SeekRepeats: true}).Notes
+	if len(notes) != 1 || notes[0].Kind != Fork {
+		t.Errorf("its notes are %v", notes)
 	}
 }

@@ -25,6 +25,9 @@ type bearing struct {
 type finder struct {
 	read  Reader
 	tried map[[2]*second]bool
+	// unread says that a chunk could not be read, and uncompared has the chunks for which no bearing was then found.
+	unread     bool
+	uncompared []*second
 }
 
 // bearingOf returns that of a chunk which has no twin, if an earlier run has pictures of it that no count links with it yet.
@@ -38,11 +41,14 @@ func (f *finder) bearingOf(n *second, earlier calendar) (_ bearing, found bool) 
 		if middle < s.at || middle >= s.at.Add(s.length) || reels[0] == reels[1] || f.tried[reels] || n.run.continues(s) || !s.canLink() || !n.canLink() {
 			continue
 		}
-		f.tried[reels] = true
+		f.tried[reels], f.unread = true, false
 		if ahead, found := f.search(s, n); found {
 			at := s.at.Add(s.length * time.Duration(ahead) / time.Duration(s.Count))
 			n.run.skew += at.Sub(n.at).Abs()
 			return bearing{reel{s.reel.first, s.reel.from + ahead}, at}, true
+		}
+		if f.unread {
+			f.uncompared = append(f.uncompared, n)
 		}
 	}
 	return bearing{}, false
@@ -80,6 +86,7 @@ func (f *finder) searchFrom(s *second, steps int, wanted *second) (ahead int, fo
 		return 0, false
 	}
 	own, others := f.read(s.Place), f.read(wanted.Place)
+	f.unread = f.unread || own == nil || others == nil
 	if into, found := indexOfStart(own, others); found {
 		return ahead + into, true
 	}

@@ -3,8 +3,6 @@ package chain
 import (
 	"cmp"
 	"slices"
-
-	"umbra/internal/stream/chunk"
 )
 
 // Kind says what a Note is about.
@@ -14,7 +12,7 @@ type Kind string
 const (
 	// Fork is for chunks of one origin, during which the other had different pictures. Both are kept, these first.
 	Fork Kind = "fork"
-	// Repeat is for chunks whose pictures the show has had from the other origin, which theirs had not met. Both are kept.
+	// Repeat is for chunks whose pictures the show also has from the other origin, at another date, or that could not be compared with those. Both are kept.
 	Repeat Kind = "possible-repeat"
 	// Unordered is for chunks that are dated before some with lower numbers, where no record says which came first.
 	Unordered Kind = "order-unknown"
@@ -88,6 +86,8 @@ type Options struct {
 	Clocks Clocks // of all the broadcast's chunks
 	Order  Order
 	Read   Reader // may be nil
+	// SeekRepeats has Read get the first two chunks of each run, to find pictures that the other origin has at any other date.
+	SeekRepeats bool
 	// EverySender keeps the seconds of a sender that waited while another of its telescope was on air.
 	EverySender bool
 }
@@ -111,7 +111,7 @@ func PartOf[C Placed](chunks []C, opt Options) Part[C] {
 }
 
 func showOf(places []Place, opt Options) ([]*second, []Note) {
-	m := merger{finder: finder{opt.Read, map[[2]*second]bool{}}}
+	m := merger{finder: finder{read: opt.Read, tried: map[[2]*second]bool{}}}
 	all := m.withUniqueNumbers(places)
 	runs := slices.DeleteFunc(runsOf(all, opt.Clocks), (*run).isSentLate)
 	keepTogether(runs)
@@ -128,6 +128,9 @@ func showOf(places []Place, opt Options) ([]*second, []Note) {
 	chosen := inDecodingOrder(m.withTapes(withoutCovered(choose(m.show)), all, opt.EverySender))
 	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
 		m.noteRepeats(chosen)
+	}
+	if opt.SeekRepeats && opt.Read != nil {
+		m.seekRepeats(chosen)
 	}
 	m.noteUnaccounted(chosen, all)
 	return chosen, m.notes
@@ -150,16 +153,4 @@ func (m *merger) withUniqueNumbers(places []Place) []second {
 		seconds, last = append(seconds, second{Place: p, index: i, sent: tape.Second(p.Seq), telescope: tape.Telescope}), p
 	}
 	return seconds
-}
-
-// noteRepeats names what may be a recording that was played again, or one stretch of the source under two clocks.
-func (m *merger) noteRepeats(chosen []*second) {
-	latest := map[uint32]int{}
-	for i, n := range chosen {
-		before, again := latest[n.Print]
-		if s := chosen[before]; again && n.Print != 0 && n.sent.IsZero() && !n.run.hasMet(s.run) && !chunk.SameOrigin(s.Seq, n.Seq) {
-			m.notes.add(Repeat, n.Seq)
-		}
-		latest[n.Print] = i
-	}
 }

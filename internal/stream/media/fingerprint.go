@@ -30,10 +30,10 @@ func PicturesOf(chunk []byte) Pictures {
 	return Pictures{max(1, picturePrint(video)), uint16(picturePrint(video[:1])), uint8(min(len(video), math.MaxUint8))}
 }
 
-// EachPicture returns a print of each of a chunk's pictures.
+// EachPicture returns a print of each of a chunk's pictures. Its low half is the Opening of a chunk that begins with that picture.
 func EachPicture(chunk []byte) (prints []uint32) {
 	for _, f := range framesOf(chunk).Video {
-		prints = append(prints, crc32.ChecksumIEEE(f.Data))
+		prints = append(prints, picturePrint([]Frame{f}))
 	}
 	return prints
 }

@@ -20,9 +20,6 @@ const missedAfter = 1500 * time.Millisecond
 // watchedFor is how long after its last word a child still counts as watching.
 const watchedFor = 1500 * time.Millisecond
 
-// A side of a split with under one in minorShare of the audience counts as having none.
-const minorShare = 10
-
 // Feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
 type Feed struct {
 	node *Broadcaster
@@ -166,11 +163,11 @@ func (f *Feed) watched(now unit.Instant) bool {
 		slices.ContainsFunc(f.node.relay.Down().Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
 }
 
-// partedFromAudience reports whether nearly all the people are on the other origin's side of a split, or have left.
-// Keepers and a monitor at this origin's site must not make the replay follow it. A gateway may have any number of players.
+// partedFromAudience reports whether all the people are on the other origin's side of a split, or have left.
+// Keepers at this origin's site must not make the replay follow it. A gateway may have any number of players.
 func (f *Feed) partedFromAudience(now unit.Instant) bool {
 	people := f.node.origin.Watchers(now)
-	return !f.node.partner.present(now) && people != nil && (people.Watching+people.Behind)*minorShare < f.audience && !f.node.origin.HasGateway(now)
+	return !f.node.partner.present(now) && people != nil && people.Watching+people.Behind == 0 && f.audience > 0 && !f.node.origin.HasGateway(now)
 }
 
 // forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover. A run that waits gets only chunks that are signed already.
