@@ -8,7 +8,7 @@
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
 //	headstart.go                                       whether that wait grows
 //	recorder.go                                        how an `umbra send` has them wait on its disk instead
-//	losses.go                                          those that never go on
+//	losses.go, leftovers.go                            those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together
@@ -78,6 +78,8 @@ type Config struct {
 	Bars func(from string) bool
 	// CutOff, if set, takes chunks of the video that was still waiting when an encoder was hung up on. It must not block.
 	CutOff func(chunk []byte)
+	// Leftovers may be nil.
+	Leftovers Leftovers
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
 	Rate   func() unit.Rate
 	Health *health.Set
@@ -100,7 +102,7 @@ type Ingest struct {
 func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
-	sw.health, sw.log, sw.cutOff = cfg.Health, cfg.Log, cfg.CutOff
+	sw.health, sw.log, sw.cutOff, sw.leftovers = cfg.Health, cfg.Log, cfg.CutOff, cfg.Leftovers
 	recorder, records := cfg.Sink.(Recorder)
 	sw.cutter = cutter{sink: cfg.Sink, atOnce: records, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.bars = cfg.Bars

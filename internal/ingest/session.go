@@ -80,6 +80,7 @@ type session struct {
 	badSound   string // what the encoder's sound is, if it is unusable
 	holding    bool   // pictures wait in held for the sound's format
 	held       []heldPicture
+	stashed    string // the file in Leftovers that has them too
 
 	// Guarded by in.mu.
 	replaced bool
@@ -270,7 +271,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	} else if jumped {
 		in.health.RaiseFor(clockJumped(step.Duration()), eventShownFor)
 		if s.waiting.length() > media.TicksOf(stallAfter) {
-			s.waiting.dropBefore(f.DTS)
+			s.keepSound(s.waiting.dropBefore(f.DTS))
 			s.skipSound(errors.New("it came while the picture had stopped"))
 		}
 		s.steps[s.pictures%len(s.steps)] = max(0, min(step, waited, maxExposure))

@@ -15,8 +15,9 @@ const (
 	// maxHeldPictures and maxHeldTime bound the wait, at a stream's start, for the format of its sound.
 	maxHeldPictures = 30
 	maxHeldTime     = media.Second
-	// maxWaitingSound bounds the AAC frames that wait for a picture. It covers maxExposure at 96 kHz.
-	maxWaitingSound = 2400
+	// maxWaitingSound bounds the AAC frames that wait for a picture. When there are so many, the oldest spilledSound go.
+	// The rest covers maxExposure at 96 kHz.
+	maxWaitingSound, spilledSound = 4800, 2400
 	// clockJumpWait is how long sound that is far from the picture waits for the picture's clock to
 	// make the same jump, before it is taken to have a clock of its own.
 	clockJumpWait = media.Second * 3 / 10
@@ -53,6 +54,7 @@ func (s *session) expectSound() {
 
 func (s *session) hold(p heldPicture) {
 	s.held = append(s.held, p)
+	s.stash(p)
 	if first := s.held[0].stamp; len(s.held) >= maxHeldPictures || first.Known && p.stamp.Known && p.stamp.DTS-first.DTS >= maxHeldTime {
 		s.release()
 	}
@@ -64,6 +66,7 @@ func (s *session) release() {
 	for _, p := range held {
 		s.picture(p.stamp, p.units)
 	}
+	s.unstash()
 }
 
 // soundFormat notes the format of the sound frames that follow. It is zero if they are unusable.
@@ -107,7 +110,11 @@ func (s *session) addWaiting(f soundFrame) {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
 	w := &s.waiting
-	w.frames, w.heardAt = append(w.frames[max(0, len(w.frames)+1-maxWaitingSound):], f), time.Now()
+	if len(w.frames) == maxWaitingSound {
+		s.keepSound(w.frames[:spilledSound])
+		w.frames = w.frames[spilledSound:]
+	}
+	w.frames, w.heardAt = append(w.frames, f), time.Now()
 }
 
 // takeSound returns the waiting sound, on the timeline, for the picture at dts on the encoder's
@@ -149,28 +156,42 @@ func (s *session) endSound() {
 		return // it follows pictures that were cut off
 	}
 	var sound []media.Frame
+	var left []soundFrame
 	for _, f := range s.waiting.frames {
 		f.DTS += s.waiting.offset + s.shift
 		if f.format == s.waiting.format && abs(f.DTS-s.in.cutter.lastDTS) <= maxExposure {
 			sound = append(sound, f.Frame)
+		} else {
+			left = append(left, f)
 		}
 	}
-	if s.in.switcher.endSound(s.in, sound) < len(s.waiting.frames) {
+	added := s.in.switcher.endSound(s.in, sound)
+	if added == 0 {
+		left = s.waiting.frames
+	}
+	if s.keepSound(left); added < len(s.waiting.frames) {
 		s.skipSound(errors.New("it came after the picture had stopped"))
 	}
 	s.waiting.frames = nil
 }
 
-// dropBefore forgets the sound from before a picture at which the timeline starts again. If it were
+// dropBefore removes and returns the sound from before a picture at which the timeline starts again. If it were
 // moved to that picture, all later sound would queue behind it, and be late for good.
-func (w *waitingSound) dropBefore(dts media.Ticks) {
-	w.frames = slices.DeleteFunc(w.frames, func(f soundFrame) bool { return f.DTS+w.offset+f.Length < dts })
+func (w *waitingSound) dropBefore(dts media.Ticks) (dropped []soundFrame) {
+	w.frames = slices.DeleteFunc(w.frames, func(f soundFrame) bool {
+		before := f.DTS+w.offset+f.Length < dts
+		if before {
+			dropped = append(dropped, f)
+		}
+		return before
+	})
 	// Where the sound has a clock of its own, only the newest is known to be the picture's.
 	if len(w.frames) > 0 && w.frames[0].DTS+w.offset > dts+maxSkew {
 		for excess := w.length() - clockJumpWait; excess > 0; w.frames = w.frames[1:] {
-			excess -= w.frames[0].Length
+			excess, dropped = excess-w.frames[0].Length, append(dropped, w.frames[0])
 		}
 	}
+	return dropped
 }
 
 func (w *waitingSound) length() (sum media.Ticks) {

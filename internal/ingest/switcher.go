@@ -38,6 +38,7 @@ type switcher struct {
 	health     *health.Set
 	log        *slog.Logger
 	cutOff     func([]byte) // Config.CutOff
+	leftovers  Leftovers
 	chunks     atomic.Uint64
 	lost       atomic.Int64 // in media.Ticks
 	unmeasured atomic.Int64

@@ -1,45 +1,88 @@
 package ingest
 
-// What an encoder has handed over, and no Sink gets in time.
+// What an encoder has handed over, and no Sink gets in time. It goes to the Leftovers.
 
 import (
-	"fmt"
+	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
 )
 
-func TestARecorderGetsThePicturesBeforeTheFirstSound(t *testing.T) {
+// files is a Leftovers in memory.
+type files map[string][]byte
+
+func (f files) Keep(name string, data []byte)  { f.Stash(name, data) }
+func (f files) Stash(name string, data []byte) { f[name] = append(f[name], data...) }
+func (f files) Unstash(name string)            { delete(f, name) }
+
+func (r *rig) keepLeftovers() files {
+	f := files{}
+	r.switcher.leftovers = f
+	return f
+}
+
+// soundFrames counts those of one byte in all files.
+func (f files) soundFrames(t *testing.T) (count int) {
+	for _, data := range f {
+		for frame := range slices.Chunk(data, 8) {
+			if _, _, ok := elementary.CutADTS(frame); !ok {
+				t.Fatalf("%x is no frame of ADTS", frame)
+			}
+			count++
+		}
+	}
+	return count
+}
+
+func TestThePicturesBeforeTheFirstSoundOutlastACrashOfARecorder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecorderRig(t)
+		kept := r.keepLeftovers()
 		c := r.camera("a")
 		c.expectSound()
 		c.film(t, 10, 30)
-		var seen error
-		if got := r.written(); got < 10 {
-			seen = fmt.Errorf("it has %d of 10 pictures", got)
+		stashed := 0
+		for _, data := range kept {
+			for _, unit := range bytes.Split(data, []byte{0, 0, 0, 1})[1:] {
+				if kind := h264.NALUType(unit[0] & 0x1f); kind == h264.NALUTypeIDR || kind == h264.NALUTypeNonIDR {
+					stashed++
+				}
+			}
 		}
-		if r.finish(c.session, nil); r.written() != 10 {
-			t.Errorf("even without a crash it has %d of 10 pictures", r.written())
+		if stashed != 10 {
+			t.Errorf("a crash would leave %d of 10 pictures", stashed)
 		}
-		knownbug.Open(t, "A sender that is killed before a new connection's sound has begun loses up to a second of pictures that it had read.", seen)
+		if r.finish(c.session, nil); r.written() != 10 || len(kept) > 0 {
+			t.Errorf("without a crash it has %d of 10 pictures, and %d files", r.written(), len(kept))
+		}
 	})
 }
 
 func TestTheSoundOfALongPauseIsKept(t *testing.T) {
+	for _, pause := range []media.Ticks{28 * media.Second, 300 * media.Second} {
+		keepsSoundOfPause(t, pause)
+	}
+}
+
+func keepsSoundOfPause(t *testing.T, pause media.Ticks) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
+		leftovers := r.keepLeftovers()
 		c := r.camera("a")
 		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
 		var sent, kept media.Ticks
-		for at := media.Ticks(0); at < 40*media.Second; at += frame {
+		for at := media.Ticks(0); at < pause+12*media.Second; at += frame {
 			for ; sent < at; sent += aacFrame {
 				c.sound(stampAt(sent), []byte{1})
 			}
-			if c.dts = at; at >= 4*media.Second && at < 32*media.Second {
+			if c.dts = at; at >= 4*media.Second && at < pause+4*media.Second {
 				time.Sleep(frame.Duration())
 			} else {
 				c.shoot(at%media.Second == 0, frame)
@@ -49,20 +92,17 @@ func TestTheSoundOfALongPauseIsKept(t *testing.T) {
 		for _, content := range r.contents() {
 			kept += media.Ticks(len(content.Audio)) * aacFrame
 		}
-		var seen error
-		if missing := sent - kept; missing > 29*media.Second {
-			t.Errorf("%v of sound is missing, which is more than the pause", missing.Duration())
-		} else if missing > media.Second {
-			seen = fmt.Errorf("%v of sound is missing", missing.Duration())
+		if left := media.Ticks(leftovers.soundFrames(t)) * aacFrame; kept+left != sent || left > pause+media.Second {
+			t.Errorf("of %v of sound, chunks have %v and files %v", sent.Duration(), kept.Duration(), left.Duration())
 		}
-		knownbug.Open(t, "If the picture stops for over 25 s, the sound of that time is not archived.", seen)
 	})
 }
 
-// soundAfterPictures has an encoder send some sound, the pictures, and after a pause more sound. It returns how many of those frames are not kept.
-func soundAfterPictures(t *testing.T, pictures int, pause time.Duration) (missing int) {
+// soundAfterPictures has an encoder send some sound, the pictures, and after a pause more sound. It returns how many of those frames are in no chunk, and how many are in files.
+func soundAfterPictures(t *testing.T, pictures int, pause time.Duration) (missing, left int) {
 	const early, late = 5, 60
 	r := newRig(t)
+	leftovers := r.keepLeftovers()
 	c := r.camera("a")
 	c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
 	for i := range media.Ticks(early + late) {
@@ -77,14 +117,14 @@ func soundAfterPictures(t *testing.T, pictures int, pause time.Duration) (missin
 	for _, content := range r.contents() {
 		missing -= len(content.Audio)
 	}
-	return missing
+	return missing, leftovers.soundFrames(t)
 }
 
 // ffmpeg gathers sound into packets, and sends the last of them after its last picture. That picture may have filled its chunk.
 func TestTheSoundThatComesAfterTheLastPictureIsKept(t *testing.T) {
 	for _, pictures := range []int{1, 10, 29, 30, 31, 60} {
 		synctest.Test(t, func(t *testing.T) {
-			if missing := soundAfterPictures(t, pictures, 0); missing != 0 {
+			if missing, left := soundAfterPictures(t, pictures, 0); missing+left != 0 {
 				t.Errorf("after %d pictures, %d frames of sound are missing", pictures, missing)
 			}
 		})
@@ -93,11 +133,9 @@ func TestTheSoundThatComesAfterTheLastPictureIsKept(t *testing.T) {
 
 func TestTheSoundThatOutlastsThePictureIsKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var seen error
-		if missing := soundAfterPictures(t, 10, 2*stallAfter); missing != 0 {
-			seen = fmt.Errorf("%d frames of sound are missing", missing)
+		if missing, left := soundAfterPictures(t, 10, 2*stallAfter); missing != left {
+			t.Errorf("%d frames of sound are in no chunk, and %d are in files", missing, left)
 		}
-		knownbug.Open(t, "If an encoder hangs up over a second after its last picture, or sends under four pictures a second, the sound after that picture is not archived.", seen)
 	})
 }
 

@@ -63,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Mirrors of two editions made a peer fetch their lists again and again](two-editions-refetch.md)
 - [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)
 - [What a few viewers saw in a split left the replay](small-side-left-the-replay.md)
+- [Sound that no picture carried was lost](sound-with-no-picture-was-lost.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)

@@ -17,6 +17,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
+	"umbra/internal/app/leftovers"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/sender/receiver"
 	"umbra/internal/app/shrinker"
@@ -74,6 +75,7 @@ type origin struct {
 	source     *source
 	small      *shrinker.Shrinker
 	ingest     *ingest.Ingest
+	leftovers  *leftovers.Folder
 	listening  listening
 	senders    *receiver.Receiver
 	director   *director.Director
@@ -128,7 +130,7 @@ func Run(ctx context.Context, cfg Config) error {
 	accounts := o.openAccounts()
 	urls := o.ingestURLs()
 	err = o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
-	return errors.Join(err, accounts.close())
+	return errors.Join(err, accounts.close(), o.leftovers.Close())
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The

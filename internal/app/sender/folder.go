@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/leftovers"
 	"umbra/internal/app/sender/spool"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/drive"
@@ -130,6 +131,7 @@ func (f *folder) moveUp() error {
 	if below.root != nil {
 		moveTree(below.root, disk.Dir(f.path), spool.Folder)
 		moveTree(below.root, disk.Dir(f.path), spool.LeftOutFolder)
+		moveTree(below.root, disk.Dir(f.path), leftovers.Name)
 	}
 	below.release()
 	return nil

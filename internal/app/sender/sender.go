@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/app/leftovers"
 	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/clock"
@@ -80,13 +81,15 @@ func (cfg Config) lacksSource() bool {
 }
 
 type sender struct {
-	cfg      Config
-	now      func() unit.Instant // the tape's clock
-	started  unit.Instant
-	health   *health.Set
-	spool    *spool.Spool
-	origins  origins
-	folderID uint64
+	cfg     Config
+	now     func() unit.Instant // the tape's clock
+	started unit.Instant
+	health  *health.Set
+	spool   *spool.Spool
+	// leftovers has what fits into no second.
+	leftovers *leftovers.Folder
+	origins   origins
+	folderID  uint64
 	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
 	unrecorded time.Duration
 }
@@ -111,7 +114,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
 	s.folderID = loadFolderID(disk.Dir(cfg.Data))
-	err = s.run(ctx)
+	s.leftovers = leftovers.Open(dir.files(), cfg.Data, s.health)
+	err = errors.Join(s.run(ctx), s.leftovers.Close())
 	held := s.spool.Close()
 	if held.LeftOut > 0 {
 		cfg.Log.Info("some video was not wanted, and stays until you delete it or the disk is nearly full", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))

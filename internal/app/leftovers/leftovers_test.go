@@ -1,0 +1,57 @@
+package leftovers
+
+import (
+	"log/slog"
+	"testing"
+
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/base/health"
+)
+
+func open(fsys disk.FS) (*Folder, *health.Set) {
+	warnings := health.NewSet(slog.New(slog.DiscardHandler))
+	return Open(fsys, "data", warnings), warnings
+}
+
+func TestAKeptFileOutlastsAPowerCutAndTheNextStartTellsOfIt(t *testing.T) {
+	fsys := fakedisk.New()
+	f, _ := open(fsys)
+	f.Keep("a.aac", []byte("sound"))
+	if err := f.Close(); err != nil {
+		t.Fatal(err)
+	}
+	after := fsys.PowerLoss(nil)
+	if data, err := disk.ReadFile(after, Name+"/a.aac", 100); string(data) != "sound" {
+		t.Errorf("it has %q: %v", data, err)
+	}
+	f, warnings := open(after)
+	if f.Close(); len(warnings.List()) != 1 {
+		t.Errorf("it says %v", warnings.List())
+	}
+}
+
+func TestAStashLeavesNoTraceOnceItIsGivenUp(t *testing.T) {
+	fsys := disk.Dir(t.TempDir())
+	f, warnings := open(fsys)
+	f.Stash("a.h264", []byte("one "))
+	f.Stash("a.h264", []byte("two"))
+	f.Close()
+	if data, err := disk.ReadFile(fsys, Name+"/a.h264", 100); string(data) != "one two" {
+		t.Errorf("it has %q: %v", data, err)
+	}
+	f.Unstash("a.h264")
+	f.Close()
+	if names, _ := fsys.ReadDir("."); len(names)+len(warnings.List()) > 0 {
+		t.Errorf("it has left %q, and says %v", names, warnings.List())
+	}
+}
+
+func TestAFileThatTheDiskRefusesFailsTheExit(t *testing.T) {
+	fsys := fakedisk.New()
+	fsys.SetFull(true)
+	f, _ := open(fsys)
+	if f.Keep("a.aac", []byte("sound")); f.Close() == nil {
+		t.Error("it says that all is saved")
+	}
+}

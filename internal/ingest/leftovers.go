@@ -1,0 +1,60 @@
+package ingest
+
+// What an encoder has sent, and no chunk can hold: every chunk begins with a picture, and states the format of its sound.
+
+import (
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"umbra/internal/stream/media"
+)
+
+// Leftovers keeps files that ordinary players take. No call may block.
+type Leftovers interface {
+	// Keep writes a whole file.
+	Keep(name string, data []byte)
+	// Stash adds to a file that is needed only if the process ends before Unstash is called.
+	Stash(name string, data []byte)
+	Unstash(name string)
+}
+
+// leftoverName names a file by the present time.
+func leftoverName(suffix string) string {
+	return time.Now().UTC().Format("2006-01-02T15-04-05.000000000Z") + suffix
+}
+
+// keepSound takes sound that no picture will carry, if its input has been on air. The caller holds in.mu.
+func (s *session) keepSound(frames []soundFrame) {
+	leftovers := s.in.switcher.leftovers
+	if leftovers == nil || !s.wasOnAir || len(frames) == 0 {
+		return
+	}
+	var data []byte
+	for _, f := range frames {
+		data = append(data, f.format.WithHeaders([]media.Frame{f.Frame})[0].Data...)
+	}
+	leftovers.Keep(leftoverName(".aac"), data)
+}
+
+// stash saves a picture that a Recorder cannot have until the format of the sound is known.
+func (s *session) stash(p heldPicture) {
+	leftovers := s.in.switcher.leftovers
+	if leftovers == nil || !s.leavesHolding() {
+		return
+	}
+	if s.stashed == "" {
+		s.stashed = leftoverName(".h264")
+	}
+	if data, err := h264.AnnexB(p.units).Marshal(); err == nil {
+		leftovers.Stash(s.stashed, data)
+	}
+}
+
+// unstash is called once those pictures have been passed on.
+func (s *session) unstash() {
+	if s.stashed != "" {
+		s.in.switcher.leftovers.Unstash(s.stashed)
+		s.stashed = ""
+	}
+}
