@@ -3,6 +3,7 @@ package sender
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -98,6 +99,9 @@ func (c *connection) leave() {
 
 func (c *connection) ping() (err error) {
 	for ; err == nil; wait.For(c.ctx, pingEvery) {
+		if c.folder.id.Load() != c.folderID {
+			return errors.New("the recording has moved to another drive, which the next Hello will name")
+		}
 		held := c.spool.Status()
 		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(held), Undecided: slices.ContainsFunc(held.Aside, spool.Aside.MayBeSent), Leaving: c.leaving.Load()})
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/leftovers"
@@ -21,6 +22,8 @@ import (
 type folder struct {
 	path  string
 	drive *drive.Folder
+	// id is that of the folder which has all of this run's recording. It is zero once that may be in two.
+	id atomic.Uint64
 
 	mu         sync.Mutex
 	number     int    // rises each time that the folder is opened
@@ -33,7 +36,11 @@ type folder struct {
 
 func openFolder(path string) (*folder, error) {
 	f := &folder{path: path, drive: drive.Follow(path)}
-	return f, f.open()
+	err := f.open()
+	if err == nil {
+		f.id.Store(loadFolderID(disk.Dir(path)))
+	}
+	return f, err
 }
 
 // open makes the folder if need be, and locks it. The caller holds mu.
@@ -104,6 +111,9 @@ func (f *folder) check() (int, error) {
 		if err = f.drive.Check(); err == nil {
 			err = f.open()
 		}
+		if err == nil && loadFolderID(disk.Dir(f.path)) != f.id.Load() {
+			f.id.Store(0)
+		}
 	}
 	return f.number, err
 }
@@ -128,8 +138,11 @@ func (f *folder) moveUp() error {
 		f.lock, f.root, f.seen = below.lock, below.root, below.seen
 		return err
 	}
-	if below.root != nil {
-		moveTree(below.root, disk.Dir(f.path), spool.Folder)
+	if whole := f.id.Swap(0) != 0; below.root != nil {
+		below.root.Remove(folderIDFile) // or a start without the drive would answer for this run
+		if err := moveTree(below.root, disk.Dir(f.path), spool.Folder); whole && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+			f.id.Store(loadFolderID(disk.Dir(f.path)))
+		}
 		moveTree(below.root, disk.Dir(f.path), spool.LeftOutFolder)
 		moveTree(below.root, disk.Dir(f.path), leftovers.Name)
 	}

@@ -31,7 +31,6 @@ import (
 	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/clock"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
 	"umbra/internal/base/unit"
@@ -89,7 +88,7 @@ type sender struct {
 	// leftovers has what fits into no second.
 	leftovers *leftovers.Folder
 	origins   origins
-	folderID  uint64
+	folder    *folder
 	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
 	unrecorded time.Duration
 }
@@ -104,7 +103,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer dir.close()
-	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
+	s := &sender{cfg: cfg, folder: dir, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
 	s.started = s.now()
 	s.spool, err = spool.Open(spool.Config{
 		FS: dir.files(), Folder: dir.check, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
@@ -113,7 +112,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
-	s.folderID = loadFolderID(disk.Dir(cfg.Data))
 	s.leftovers = leftovers.Open(dir.files(), cfg.Data, s.health)
 	err = errors.Join(s.run(ctx), s.leftovers.Close())
 	held := s.spool.Close()
