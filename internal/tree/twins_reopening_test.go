@@ -66,3 +66,33 @@ func TestAReopeningOutranksAnEarlierEndOnAClockThatIsAhead(t *testing.T) {
 		w.expectEnded("once the two have met", endIsLast)
 	}
 }
+
+// The first origin's clock is behind, so its reopening has a lower version than the end that it has not heard of.
+func TestAReopeningThatIsRepeatedKeepsItsDate(t *testing.T) {
+	t.Parallel()
+	for _, toldByKeepers := range []bool{false, true} {
+		w := newTwins(t)
+		w.run(4 * time.Second)
+		w.isolate(w.first.machine)
+		w.first.ahead = -45 * time.Second
+		w.start(w.first)
+		w.run(2 * time.Second)
+		w.backup.node.SetEnded(w.now, true)
+		w.run(2 * time.Second)
+		w.first.node.SetEnded(w.now.Add(w.first.ahead), false)
+		if w.run(4 * time.Second); toldByKeepers {
+			w.first.node.Learn(w.now.Add(w.first.ahead), w.backup.decisions.All()...)
+		}
+		w.parted = nil
+		for range 500 {
+			w.run(10 * time.Millisecond)
+			if ended, _ := w.first.decisions.Ended(); ended && !toldByKeepers {
+				t.Fatal("the first origin has carried out the end that it had taken back")
+			}
+		}
+		w.expectEnded("once the two have met", false)
+		if off := w.backup.decisions.OffAir(); len(off) != 1 || (off[0].To.Sub(off[0].From)-2*time.Second).Abs() > time.Second/4 {
+			t.Errorf("the show was off air for 2 s, and the decisions say %+v", off)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func TestABriefEndStaysOutOfTheReplayAfterARollback(t *testing.T) {
 }
 
 // openAtAReopening are the known issues of schedule 70905.
-var openAtAReopening = append([]string{check.StaleReport, ReplayOmits}, lateAfterFaults...)
+var openAtAReopening = append([]string{check.StaleReport}, lateAfterFaults...)
 
 // Part of the audience is cut off for 7.3 s around the reopening, and says "ended" for no longer than that. The next test demands the usual 3 s.
 func TestViewersHearOfAReopeningAtAFrozenOrigin(t *testing.T) {
@@ -48,6 +48,7 @@ func TestViewersHearOfAReopeningWithinThreeSeconds(t *testing.T) {
 
 // The origin that reopens has lost its disk, and its clock is 45 s slow.
 func TestTheReplayHasTheFirstSecondAfterAReopening(t *testing.T) {
-	seen := firstShowing(t, offAirWithSmall, 70905, 200, breachOf(ReplayOmits), openAtAReopening...)
-	knownbug.Open(t, "If you reopen at an origin with a wrong clock while the one that ended the show is frozen, the replay can lack the seconds until the two meet.", seen)
+	if seen := firstShowing(t, offAirWithSmall, 70905, 50, breachOf(ReplayOmits), openAtAReopening...); seen != nil {
+		t.Error(seen)
+	}
 }

@@ -28,6 +28,7 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 		return
 	}
 	before := b.refused()
+	merged = b.withOwnReopening(now, merged)
 	merged = b.withHeard(now, b.weighEnd(now, merged)).KeepingEndOf(b.cfg.Decisions, now)
 	news := b.newlyOffAir(merged)
 	b.awaitClocks(news)

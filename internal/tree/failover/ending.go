@@ -106,7 +106,10 @@ func (b *Broadcaster) withHeard(now unit.Instant, set decision.Set) decision.Set
 }
 
 // SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin. It outranks all that peers show.
-func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
+func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) { b.setEnded(local, local, ended) }
+
+// setEnded is SetEnded for a decision that was made at an earlier time of the machine. It keeps that date, and gets a version of the present.
+func (b *Broadcaster) setEnded(local, madeAt unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
 	clock, ahead := b.clockOfEnd()
@@ -117,11 +120,11 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 		set = b.withUntoldReport(now, set)
 	}
 	b.late.beforeEnd = b.othersProgress()
-	set = set.WithEndAbove(decision.Date{Clock: clock, At: now.Add(ahead), Assumed: !b.hasMet(clock)}, e.at, ended)
+	set = set.WithEndAbove(decision.Date{Clock: clock, At: now.Add(ahead - local.Sub(madeAt)), Assumed: !b.hasMet(clock)}, max(e.at, now.Add(ahead)-1), ended)
 	if ended && b.mayHavePartner() {
 		set = b.withHeardAlone(set.Get(decision.End).At, set)
 	}
-	b.unconfirmed = unconfirmed{b.unconfirmed.made.Merge(set.Get(decision.End)), local}
+	b.unconfirmed = unconfirmed{b.unconfirmed.made.Merge(set.Get(decision.End)), madeAt}
 	b.adopt(b.withUntold(now, set))
 }
 

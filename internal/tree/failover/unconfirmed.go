@@ -44,15 +44,28 @@ func (b *Broadcaster) noteConflicts(now unit.Instant, earlier decision.Set) {
 func (b *Broadcaster) confirm(now unit.Instant) {
 	own, madeAt := b.unconfirmed.made.Get(decision.End), b.unconfirmed.endMadeAt
 	b.unconfirmed = unconfirmed{}
-	if ended := own.Value != ""; own.Key != "" && ended != b.cfg.Ended && b.endPrecedes(madeAt) {
-		b.SetEnded(now.Add(-b.clock.offset), ended)
+	if ended := own.Value != ""; own.Key != "" && ended != b.cfg.Ended && b.endPrecedes(b.cfg.Decisions, madeAt) {
+		b.setEnded(now.Add(-b.clock.offset), madeAt, ended)
 	}
 }
 
-// endPrecedes reports whether the end or reopening that stands is known to have been made before some time of the machine.
-func (b *Broadcaster) endPrecedes(local unit.Instant) bool {
-	end := b.cfg.Decisions.Get(decision.End)
-	for _, off := range b.cfg.Decisions.OffAir() {
+// withOwnReopening repeats such a reopening before the end that it has lost to is carried out. That end would take the chunks since then out of the archive's queue.
+func (b *Broadcaster) withOwnReopening(now unit.Instant, merged decision.Set) decision.Set {
+	own, madeAt := b.unconfirmed.made.Get(decision.End), b.unconfirmed.endMadeAt
+	stretches := merged.OffAir()
+	if own.Key == "" || own.Value != "" || b.cfg.Ended || len(stretches) == 0 || stretches[0].To != unit.Never || !b.endPrecedes(merged, madeAt) {
+		return merged
+	}
+	lead, _ := b.lead(stretches[0].Clock)
+	merged = merged.WithEndAbove(decision.Date{Clock: stretches[0].Clock, At: madeAt.Add(lead)}, now.Add(lead-b.clock.offset), false)
+	b.unconfirmed.made = b.unconfirmed.made.Merge(merged.Get(decision.End))
+	return merged
+}
+
+// endPrecedes reports whether the end or reopening that stands in a set is known to have been made before some time of the machine.
+func (b *Broadcaster) endPrecedes(set decision.Set, local unit.Instant) bool {
+	end := set.Get(decision.End)
+	for _, off := range set.OffAir() {
 		lead, known := b.lead(off.Clock)
 		switch {
 		case !known || !b.hasMet(off.Clock):
