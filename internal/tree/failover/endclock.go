@@ -46,8 +46,12 @@ func (b *Broadcaster) tellOfSavedClocks(now unit.Instant, others uint64) {
 // awaitClocks notes stretches that the node has just heard of, for nameMissed.
 func (b *Broadcaster) awaitClocks(news offair.Stretches) {
 	for _, off := range slices.Backward(news) {
+		end := unplacedEnd{Stretch: off}
+		if !b.late.endedByStart(off) {
+			end.released = slices.Clone(b.late.released)
+		}
 		if off.Clock != 0 {
-			b.late.unplaced = append(b.late.unplaced, unplacedEnd{off, slices.Clone(b.late.released)})
+			b.late.unplaced = append(b.late.unplaced, end)
 		}
 	}
 }

@@ -73,3 +73,25 @@ func TestTheTimeOffAirIsKnownOnlyIfItsTwoClocksHaveMet(t *testing.T) {
 		}
 	}
 }
+
+// The keepers have an end that the disk lacks. The origin hears of it only after it has been on air again.
+func TestWhatFollowsAStartThatReopensIsNotNamedAsOffAir(t *testing.T) {
+	for name, c := range map[string]struct {
+		reopenedAfter time.Duration
+		named         bool
+	}{"by the start": {}, "later, at the other origin": {2 * time.Second, true}, "on a clock that is behind": {-time.Second, true}} {
+		b := newLoneBackup()
+		ender := endAndRestart(b, 0, 5*time.Second, true)
+		cfg, start := b.cfg, b.now
+		cfg.SignedClocks, cfg.Restarted, cfg.Reopen, cfg.Reopening.At = ender.cfg.SignedClocks, true, true, start
+		b.Broadcaster = NewBroadcaster(start, cfg, b)
+		b.takeOver(b.now, OriginSilent)
+		b.feed("abcd")
+		reopened := start.Add(c.reopenedAfter)
+		b.Learn(b.now, b.Decisions().WithEnd(b.now, false).KeepingEndOf(ender.Decisions(), reopened).All()...)
+		named := slices.ContainsFunc(b.Decisions().Missed(), func(m offair.Missed) bool { return m.Clock == b.clock.run })
+		if len(b.Decisions().OffAir()) != 1 || named != c.named {
+			t.Errorf("if the show was reopened %s, it names %v of %v", name, b.Decisions().Missed(), b.Decisions().OffAir())
+		}
+	}
+}

@@ -20,13 +20,14 @@ type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
 	leads map[uint64]time.Duration
 	// assumed has the same for clocks that the other origin has compared across a restart.
-	assumed   map[uint64]time.Duration
-	released  []release // by this process, the latest last
-	unplaced  []unplacedEnd
-	untoldEnd unit.Instant // the last end of which the other origin could not be told
-	beforeEnd uint64       // othersProgress at the last end that was made here
-	unlisted  uint64       // the number after the other origin's last in the catalogue
-	startedAt unit.Instant // in the machine's time
+	assumed    map[uint64]time.Duration
+	released   []release // by this process, the latest last
+	unplaced   []unplacedEnd
+	untoldEnd  unit.Instant // the last end of which the other origin could not be told
+	beforeEnd  uint64       // othersProgress at the last end that was made here
+	unlisted   uint64       // the number after the other origin's last in the catalogue
+	startedAt  unit.Instant // in the machine's time
+	reopenedAt unit.Instant // Reopening.At, as it was at the start
 }
 
 // release is the last chunk on one clock that viewers were given.

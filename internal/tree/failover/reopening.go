@@ -3,6 +3,7 @@ package failover
 import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
@@ -38,4 +39,10 @@ func (b *Broadcaster) weighReopening(merged decision.Set, m *wire.Beacon) decisi
 	}
 	e.until, e.untold = 0, true
 	return heard.WithEnd(max(at, e.at+1), false)
+}
+
+// endedByStart reports whether it was the node's own Reopening that ended a stretch. All that the node has signed
+// then comes after that stretch, however late it hears of the end and whatever the clocks say.
+func (w *lateWord) endedByStart(off offair.Stretch) bool {
+	return w.reopenedAt != 0 && off.To >= w.reopenedAt && off.To <= w.startedAt+1
 }
