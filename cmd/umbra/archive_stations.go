@@ -92,7 +92,7 @@ Otherwise a revoked station can add again, and mirrors can delete files.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			vouch, said := archive.VouchAtOrigin, "The origin takes its list of the archive as whole, and accepts the stations that it does not know as revoked."
 			if notClosed {
-				vouch, said = archive.VouchNotClosedAtOrigin, "Until it restarts, the origin takes the archive as open. Files can be added here, and with new station files."
+				vouch, said = archive.VouchNotClosedAtOrigin, "The origin takes the archive as open, and archives the show. Until it restarts, files can be added here, and with new station files."
 			}
 			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return vouch(cmd.Context(), data) }); err != nil {
 				return err

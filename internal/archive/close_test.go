@@ -18,7 +18,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
-	"umbra/lab/knownbug"
 )
 
 func TestAnArchiveIsNotClosedWhileTheOtherOriginMayHaveThreeKeepers(t *testing.T) {
@@ -170,13 +169,15 @@ func TestAnOldCopyAmongNewKeepersArchivesNoShowAfterTheClosing(t *testing.T) {
 	s.origin.start()
 	s.addThreeKeepers()
 	item := s.show(1, noise(1000), nil)
-	var seen error
-	for giveUp := time.Now().Add(patience); seen == nil && time.Now().Before(giveUp); time.Sleep(tick) {
-		if _, archived := s.event(item); archived {
-			seen = fmt.Errorf("%s is archived", item)
-		}
+	s.await("the second waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 1 })
+	time.Sleep(20 * tick) // far longer than it takes to archive one
+	if _, archived := s.event(item); archived {
+		t.Fatalf("%s is archived", item)
 	}
-	knownbug.Open(t, "An old copy of a closed archive's origin still archives a show among only new keepers, and the closed list lacks that show.", seen)
+	must(t, archive.VouchNotClosedAtOrigin(t.Context(), old))
+	s.archived(item)
+	restartAll(s.origin)
+	s.archived(s.show(2, noise(1000), nil))
 }
 
 func TestAfterARebootCloseAsksForTheOperatorsWordAtOnce(t *testing.T) {
@@ -200,15 +201,19 @@ func TestAnEndThatIsHeardOfAfterTheClosingTakesNothingFromTheShow(t *testing.T) 
 		s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(header, [][]byte{noise(1000)}))
 		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(header.Run, header.Seq))
 	}
-	s.await("it is closed", func() bool { return s.closeArchive() == nil })
-	end, err := catalogue.Setting{Key: string(decision.End), Value: decision.EndValue(true), Seq: uint64(began.Add(30 * time.Second))}.Decision()
-	must(t, err)
-	must(t, s.origin.origin.Record(end))
-	s.await("the origin has dealt with it", func() bool { return !s.origin.origin.Recording() })
-	var items []catalogue.Item
-	s.await("there is a list", func() bool { items, err = s.list(s.link); return err == nil })
-	if len(items) != 3 {
-		err = fmt.Errorf("it has %d of 3 seconds", len(items))
+	record := func(set decision.Set) {
+		f, err := catalogue.SettingOf(set.All()[0]).Decision()
+		must(t, err)
+		must(t, s.origin.origin.Record(f))
+		s.await("the origin has dealt with it", func() bool { return !s.origin.origin.Recording() })
 	}
-	knownbug.Open(t, "An end that was made at a cut-off origin, and is heard of only after `close --give-up`, still takes the seconds after it out of the closed show.", err)
+	record(decision.Set{}.WithEnd(began.Add(90*time.Second), true))
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+	record(decision.Set{}.WithEndAbove(decision.Date{At: began.Add(30 * time.Second)}, began.Add(time.Hour), true))
+	var items []catalogue.Item
+	var err error
+	s.await("there is a list", func() bool { items, err = s.list(s.link); return err == nil })
+	if len(items) != 2 {
+		t.Errorf("it has %d seconds, and was closed with 2", len(items))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/registrar"
@@ -17,6 +18,8 @@ const (
 	maxWaitingRecords = 256
 	// maxSpreading entries are on their way to keepers at once, so that a silent keeper or origin holds up no later one.
 	maxSpreading = 32
+	// askKeepersEvery is the pause between the tries of AwaitKeeper.
+	askKeepersEvery = 50 * time.Millisecond
 )
 
 // DecisionLog is the latest record of each of the operator's decisions, as this origin's catalogue has them.
@@ -64,6 +67,23 @@ func (o *Origin) Record(decisions ...catalogue.File) error {
 
 // Recording reports whether some decisions are still on their way to the keepers.
 func (o *Origin) Recording() bool { return o.records.unfinished.Load() > 0 }
+
+// KnowsKeepers is that of registrar.Registrar.
+func (o *Origin) KnowsKeepers() bool {
+	r := o.registrar.Load()
+	return r != nil && r.KnowsKeepers()
+}
+
+// AwaitKeeper reports whether a keeper has a setting that was given to Record, or a later one for its key, before ctx ends.
+func (o *Origin) AwaitKeeper(ctx context.Context, want catalogue.Setting) bool {
+	isWanted := func(s catalogue.Setting) bool { return s.Key == want.Key && s.Seq >= want.Seq }
+	for ok := o.KnowsKeepers(); ok; ok = wait.For(ctx, askKeepersEvery) {
+		if r := o.registrar.Load(); slices.ContainsFunc(r.Catalogue.Settings(), isWanted) && r.TellAnyKeeper(ctx) {
+			return true
+		}
+	}
+	return false
+}
 
 func (o *Origin) signRecords(ctx context.Context, r *registrar.Registrar) {
 	spreading := task.NewGroup(ctx)

@@ -167,7 +167,9 @@ func (o *Origin) warn(status Status) {
 	})
 	warnings.RaiseIf(len(s.Takers.Outdated) > 0, outdatedKeepers(s.Takers.Outdated))
 	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
-	if short {
+	if r != nil && r.HoldsShow() {
+		whileWaiting = "This origin started from a copy, and cannot tell whether the archive was closed since. Start its earlier keepers. Or, if it was not closed, run umbra archive vouch --not-closed."
+	} else if short {
 		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
 	}
 	if s.Closed {

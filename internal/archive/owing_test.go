@@ -318,14 +318,62 @@ func TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk(t *test
 		h.start()
 	}
 	s.awaitAdmin(s.origin)
-	var seen error
-	s.await("close succeeds, or refuses because of a sender", func() bool {
+	s.await("close refuses because of those whom it may have forgotten", func() bool {
 		s.vouch() // at each try, since keepers that bring more undo it
 		err := s.closeArchive()
 		if err == nil {
+			t.Fatal("the archive was closed while a sender held 26 s of the show")
+		}
+		return strings.Contains(err.Error(), "a fault of the disk")
+	})
+	restartAll(s.origin)
+	s.awaitAdmin(s.origin)
+	s.origin.wantOwed(archive.Curation{}, "a fault of the disk")
+}
+
+func TestAKeeperThatStayedOnAnswersForTheDebtsOfALostDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.wipe()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })
+}
+
+func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALostDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.awaitCheckpointOnKeepers(time.Now().Add(tick))
+	mend := s.cutOffTogether()
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Left: 26, State: rpc.Stopped})
+	s.origin.wipe()
+	mend()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	var seen error
+	for giveUp := time.Now().Add(patience); seen == nil && time.Now().Before(giveUp); time.Sleep(tick) {
+		if s.vouch(); s.closeArchive() == nil {
 			seen = errors.New("the archive was closed while a sender held 26 s of the show")
 		}
-		return err == nil || strings.Contains(err.Error(), "26 s of the show")
+	}
+	knownbug.Open(t, "An origin that has lost its disk forgets a sender or station that it heard only while its keepers were on but cut off, or in its last 3 s.", seen)
+}
+
+func TestAnUpgradeRemembersASenderWhoseSecondsStillWaitOnTheDisk(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.keepComputerOn()
+	s.awaitAdmin(s.origin)
+	link := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 5, Number: 1}, chain.TelescopeSum("east"))}.Link()
+	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe, Link: link}, [][]byte{noise(1000)})
+	s.origin.origin.Chunk(c)
+	s.await("it waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == 1 })
+	s.origin.stop()
+	os.Remove(filepath.Join(s.origin.cfg.Dir, archive.Folder, "owed")) // the fifth release has none
+	s.origin.start()
+	s.addThreeKeepers()
+	s.await("nothing waits", func() bool {
+		o := s.origin.origin.Status().Origin
+		return o.ChunksArchived == 1 && o.ChunksWaiting == 0
 	})
-	knownbug.Open(t, "An origin that has lost its disk forgets senders and stations of which no keeper had heard yet, so `close` does not wait for those that are off.", seen)
+	s.origin.wantOwed(archive.Curation{}, "before an upgrade")
 }

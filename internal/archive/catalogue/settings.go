@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"encoding/base64"
+	"slices"
 	"strings"
 
 	"umbra/internal/archive/archived"
@@ -35,24 +36,66 @@ func (s Setting) Decision() (File, error) {
 	return f, CheckName(f.Name)
 }
 
+// finalPrefix begins the key of a setting that the closing has copied. The one with no more to its key comes last, and says that the copy is whole.
+const finalPrefix = "final/"
+
 // Settings returns the record that stands for each key, in no order.
-func (r *Records) Settings() (settings []Setting) {
+func (r *Records) Settings() []Setting {
+	standing, _ := r.partSettings()
+	return standing
+}
+
+// partSettings returns the settings that stand, and those that stood at the closing. The latter are nil unless they are whole.
+func (r *Records) partSettings() (standing, final []Setting) {
+	whole := false
 	for _, f := range r.settings {
-		if key, value, ok := archived.SettingIn(f.Name); ok {
-			settings = append(settings, Setting{key, value, f.Seq})
+		key, value, ok := archived.SettingIn(f.Name)
+		if key, copied := strings.CutPrefix(key, finalPrefix); ok && copied {
+			final, whole = append(final, Setting{key, value, f.Seq}), whole || key == ""
+		} else if ok {
+			standing = append(standing, Setting{key, value, f.Seq})
 		}
 	}
-	return settings
+	if !whole {
+		return standing, nil
+	}
+	return standing, final
 }
 
 // OffAir returns the times for which the operator has ended the broadcast, and what origins signed before they heard of them.
+// Of a closed archive it returns those known at the closing, so that no later word changes its show.
 func (r *Records) OffAir() (offair.Stretches, []offair.Report) {
+	settings, final := r.partSettings()
+	if final != nil {
+		settings = final
+	}
 	var decided []decision.Decision
-	for _, s := range r.Settings() {
+	for _, s := range settings {
 		decided = append(decided, s.Decided())
 	}
 	set := decision.WholeLog(decided)
 	return set.OffAir(), set.ReportsOf(set.OffAir())
+}
+
+// FinalSettings returns the records that fix OffAir for good, which must be signed in their order. It returns none if the catalogue has them.
+func (c *Catalogue) FinalSettings() (records []File, _ error) {
+	c.mu.Lock()
+	standing, final := c.records.partSettings()
+	c.mu.Unlock()
+	if final != nil {
+		return nil, nil
+	}
+	standing = slices.DeleteFunc(standing, func(s Setting) bool { return !decision.Key(s.Key).SaysWhatWasOnAir() })
+	slices.SortFunc(standing, func(a, b Setting) int { return strings.Compare(a.Key, b.Key) })
+	for _, s := range append(standing, Setting{}) {
+		s.Key = finalPrefix + s.Key
+		f, err := s.Decision()
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, f)
+	}
+	return records, nil
 }
 
 // Settings is that of the catalogue's Records.

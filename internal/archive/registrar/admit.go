@@ -12,6 +12,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 )
@@ -98,8 +99,19 @@ func (r *Registrar) mayLackClosing() bool {
 	return r.mayHaveOldDisk() && !r.missedNothing() && !r.notClosed.Load()
 }
 
+// HoldsShow reports whether the show's seconds wait on the disk, because that is known to be a copy or empty, and those who would know of a closing have not answered.
+// A start that looks like a plain restart does not wait, since the show must then be archived with no operator.
+func (r *Registrar) HoldsShow() bool {
+	return r.Recovering() && r.mayLackClosing() && !r.Informed() && (!r.heardSinceDisk() || r.unknownAfter() != 0) && !r.notClosedEarlier
+}
+
 // VouchNotClosed takes the operator's word that the archive has not been closed. Every other doubt stays.
-func (r *Registrar) VouchNotClosed() { r.notClosed.Store(true) }
+func (r *Registrar) VouchNotClosed() {
+	r.notClosed.Store(true)
+	if r.Recovering() {
+		disk.WriteFile(r.FS, notClosedFile, nil) // without it, the show waits again after a restart
+	}
+}
 
 // awaitOpen returns once the origin would know if the archive had been closed, and no earlier folder would take this run for a brief break.
 func (r *Registrar) awaitOpen(ctx context.Context) error {

@@ -54,6 +54,9 @@ func (r *Registrar) Close(ctx context.Context, how Closing) error {
 		err = r.stopOthers(ctx, how.LastOrigin)
 	}
 	if err == nil {
+		err = r.fixShow(ctx)
+	}
+	if err == nil {
 		err = r.signLastCheckpoint(ctx)
 	}
 	switch {
@@ -75,6 +78,15 @@ func (r *Registrar) stopOthers(ctx context.Context, lastOrigin bool) error {
 		return err
 	}
 	return r.awaitCurrent(ctx)
+}
+
+// fixShow records which times were off air. An origin that was given up may yet bring an end of which nobody had heard.
+func (r *Registrar) fixShow(ctx context.Context) error {
+	records, err := r.Catalogue.FinalSettings()
+	if err != nil {
+		return err
+	}
+	return r.Decide(ctx, records...)
 }
 
 func (r *Registrar) awaitEarlierRuns(ctx context.Context) error {
@@ -156,6 +168,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 		return nil, errStillAdded
 	}
 	r.recallDebts()
+	r.weighForgottenDebts(ctx)
 	other, err := r.confer(ctx)
 	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
 	var reasons []string
@@ -183,8 +196,7 @@ func (r *Registrar) checkKeepersAnswer(ctx context.Context, lastOrigin bool) err
 		_, err := rpc.Held.Call(ctx, r.ackEndpoint, rpc.To(k), nil)
 		return err == nil
 	}
-	elsewhere := placement.Only(r.lastHeard(), func(k *placement.Keeper) bool { return k.Machine != r.Machine })
-	up := r.callUntil(ctx, elsewhere, answers, func(up, _ []*placement.Keeper) bool { return areQuorum(up) })
+	up := r.callUntil(ctx, r.keepersElsewhere(), answers, func(up, _ []*placement.Keeper) bool { return areQuorum(up) })
 	if !areQuorum(up) {
 		return errFewHaveAll
 	}

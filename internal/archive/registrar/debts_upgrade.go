@@ -13,17 +13,26 @@ func unaskedSender(telescopeSum uint32) rpc.Debt {
 	return word
 }
 
-// awaitEarlierSenders is for a folder with no list of debts, as the fifth release leaves it. Each sender that has a chunk in the catalogue owes until it is heard.
+// awaitEarlierSenders is for a folder with no list of debts, as the fifth release leaves it.
+// Each sender that has a chunk in the catalogue, or waiting on the disk, owes until it is heard.
 func (r *Registrar) awaitEarlierSenders() {
+	await := func(f catalogue.File) {
+		if tape := chain.RecordOf(f.Facts.Link).Tape; tape.ID != 0 {
+			r.debts.merge(never, []rpc.Debt{unaskedSender(tape.Telescope)})
+		}
+	}
 	chunks, _ := catalogue.Filter{Telescope: catalogue.Stream}.Matcher()
 	err := r.Catalogue.Search(nil, chunks, func(_ catalogue.Signed, items []catalogue.Item) bool {
 		for _, it := range items {
-			if tape := chain.RecordOf(it.Facts.Link).Tape; tape.ID != 0 {
-				r.debts.merge(never, []rpc.Debt{unaskedSender(tape.Telescope)})
-			}
+			await(*it.File)
 		}
 		return true
 	})
+	for _, file := range r.stream.spool.queued() {
+		if item, err := r.stream.spool.read(file); err == nil { // one that cannot be read keeps the archive open itself, or counts as lost
+			await(item.File)
+		}
+	}
 	if err != nil {
 		r.debts.merge(never, []rpc.Debt{unknownDebtor})
 	}

@@ -23,6 +23,8 @@ const (
 	LostDiskFile = "adrift"
 	// beganEmptyFile is an empty file beside it, unless the folder is a copy. All the history there has then come from peers, so a restart goes on with the same recovery.
 	beganEmptyFile = "began-empty"
+	// notClosedFile is an empty file beside it once the operator has said that the archive was not closed, so that the show is archived after a restart too.
+	notClosedFile = "not-closed"
 	// maxRecovering keepers are read at once.
 	maxRecovering = 16
 )
@@ -50,9 +52,10 @@ func MarkRestored(origin disk.FS) error {
 	if err := disk.WriteFile(origin, LostDiskFile, nil); err != nil {
 		return err
 	}
-	err := origin.Remove(beganEmptyFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, mark := range []string{beganEmptyFile, notClosedFile} {
+		if err := origin.Remove(mark); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return forgetStations(origin, func(string) bool { return true })
 }
@@ -131,6 +134,7 @@ func (r *Registrar) endRecovery() {
 	if r.recovering.Swap(false) && r.stream.spool.fs.Flush() {
 		r.FS.Remove(LostDiskFile)
 		r.FS.Remove(beganEmptyFile)
+		r.FS.Remove(notClosedFile)
 	}
 }
 

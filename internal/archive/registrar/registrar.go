@@ -61,24 +61,27 @@ type Registrar struct {
 	signer
 	relay relay
 
-	checkpointer *checkpointer
-	lostDisk     bool        // at the start
-	stayedOn     bool        // its BootNote was whole at the start
-	recovering   atomic.Bool // from that
-	diskCheck    diskCheck
-	grantsHeld   atomic.Bool // see grantsHeldFile
-	unwatched    atomic.Bool // see unwatched.go
-	takenAsWhole atomic.Bool // on the operator's word, at either origin
-	notClosed    atomic.Bool // see VouchNotClosed
-	upgraded     atomic.Bool // the folder comes straight from an earlier release
-	memory       memory
-	unwritten    unwritten
-	duty         duty
-	partner      partner
-	parted       parted
-	readings     readings
-	backlog      backlog
-	debts        debts
+	checkpointer     *checkpointer
+	lostDisk         bool // at the start
+	stayedOn         bool // its BootNote was whole at the start
+	beganAsBackup    bool
+	lossWatched      atomic.Bool // a peer has been on ever since the last checkpoint of a run that the disk lacks
+	recovering       atomic.Bool // from that
+	diskCheck        diskCheck
+	grantsHeld       atomic.Bool // see grantsHeldFile
+	unwatched        atomic.Bool // see unwatched.go
+	takenAsWhole     atomic.Bool // on the operator's word, at either origin
+	notClosed        atomic.Bool // see VouchNotClosed
+	notClosedEarlier bool        // the disk had notClosedFile at the start
+	upgraded         atomic.Bool // the folder comes straight from an earlier release
+	memory           memory
+	unwritten        unwritten
+	duty             duty
+	partner          partner
+	parted           parted
+	readings         readings
+	backlog          backlog
+	debts            debts
 
 	unannounced  unannounced
 	interrupted  []signedAt // only finishInterrupted uses it, once the registrar runs
@@ -130,12 +133,13 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
 	r.recall(feed.BootNote, feed.Folder)
-	r.stayedOn = r.hasOwnHistory()
+	r.stayedOn, r.beganAsBackup = r.hasOwnHistory(), cfg.Standby
 	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
 	r.beginDiskCheck()
 	r.checkpointer.begin(r.unknownAfter, r.unannounced.unfinished, r.noteDebts)
+	r.notClosedEarlier = hasMark(r.FS, notClosedFile)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
@@ -162,7 +166,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := rpc.NewConnectionRate(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.keepDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
+		r.followPartner, r.keepDebts, r.seekForgottenDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

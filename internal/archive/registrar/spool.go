@@ -255,6 +255,13 @@ func (s *spool) next() (file string, ok bool) {
 	return file, true
 }
 
+// queued returns the files that next has yet to give.
+func (s *spool) queued() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.queue)
+}
+
 func (s *spool) postpone(file string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -71,7 +71,7 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 		err = s.spool.put(item, 0)
 	}
 	var holders []*placement.Keeper
-	if c.shown {
+	if c.shown && !s.HoldsShow() {
 		round := s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item)
 		if holders = placement.Distinct(round.acked); round.archived {
 			return
@@ -239,7 +239,7 @@ func (s *stream) retry(ctx context.Context) {
 }
 
 func (s *stream) nextWaiting() (file string, ok bool) {
-	if waiting, _ := s.spool.count(); waiting == 0 {
+	if waiting, _ := s.spool.count(); waiting == 0 || s.HoldsShow() && !s.Closed() {
 		return "", false
 	}
 	present, _ := s.View(nil)

@@ -39,6 +39,12 @@ func (k Key) RevisesShow() bool {
 	return kind == missedKind || kind == endClockKind || kind == MarkedKind
 }
 
+// SaysWhatWasOnAir reports whether Set.OffAir or Set.ReportsOf goes by a decision.
+func (k Key) SaysWhatWasOnAir() bool {
+	kind := k.Kind()
+	return kind == endKind || kind == offAirKind || kind == missedKind
+}
+
 // conflictShownFor is how long consoles tell of a Conflict.
 const conflictShownFor = 10 * time.Minute
 
