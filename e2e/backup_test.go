@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +31,30 @@ func startPair(t *testing.T, backupArgs ...string) (first, backup *node) {
 	if backup.Link != first.Link {
 		t.Fatalf("the links are %s and %s", first.Link, backup.Link)
 	}
+	backup.waitSecretsConfirmed()
 	return first, backup
+}
+
+// waitSecretsConfirmed returns once an origin that started from a copy takes encoders.
+func (n *node) waitSecretsConfirmed() {
+	n.t.Helper()
+	eventually(n.t, "the origin to take its secrets", func() bool { return !n.warns("secrets-held") })
+}
+
+// keepSecrets is the operator's word that a restored origin's token and stream key were never replaced.
+func (n *node) keepSecrets() *node {
+	n.t.Helper()
+	eventually(n.t, "the origin to keep its secrets", func() bool {
+		code, _ := post(n.t, n.HTTP+"/control/keep-secrets", n.Token, http.NoBody)
+		return code == http.StatusNoContent
+	})
+	return n
+}
+
+// vouchNotClosed lets an origin archive among keepers that know nothing of its past.
+func (n *node) vouchNotClosed() {
+	n.t.Helper()
+	eventually(n.t, "the vouching", func() bool { return umbra(n.t, "archive", "vouch", "--not-closed", "--data", n.Data).Run() == nil })
 }
 
 func (n *node) pair() httpapi.Backup {

@@ -184,7 +184,7 @@ func TestBothConsolesTellOfAConflictAndOfAnEndThatIsNotConfirmed(t *testing.T) {
 	waitDecided("2 Mbps Luxor", first)
 	backup.kill()
 	first.control("programme", `{"title":"Aswan"}`, http.StatusNoContent)
-	first.control("end", "", http.StatusNoContent)
+	first.control("end", "", http.StatusInsufficientStorage)
 	console := openConsole(first)
 	console.waitText("state", "Ended here only")
 	first.signal(syscall.SIGSTOP)

@@ -86,8 +86,10 @@ func TestExportSaysThatTheOrderIsUnknownIfABackupMissedARun(t *testing.T) {
 	for i, k := range early {
 		early[i] = k.startAgain()
 	}
+	first.waitSecretsConfirmed()
 	archiveAPart(t, first, early, "320x180")
 	backup := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two)
+	backup.keepSecrets().vouchNotClosed()
 	late := startKeepers(t, backup, 3)
 	archiveAPart(t, backup, late, "480x270")
 	for _, n := range slices.Concat([]*node{first, backup}, early, late) {

@@ -156,7 +156,7 @@ func TestSecretsGoWithTheKey(t *testing.T) {
 	second.restart().stop()
 	restored := t.TempDir()
 	must(t, os.Rename(key, filepath.Join(restored, "origin.key")))
-	if third := startOrigin(t, "--data", restored); !third.takesToken("anothertoken") || third.takesToken(second.Token) || filepath.Base(third.RTMPURL) != "anotherstreamkey" {
+	if third := startOrigin(t, "--data", restored).keepSecrets(); !third.takesToken("anothertoken") || third.takesToken(second.Token) || filepath.Base(third.RTMPURL) != "anotherstreamkey" {
 		t.Error("the key alone brought back the secrets that were replaced")
 	}
 }

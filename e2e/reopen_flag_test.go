@@ -78,7 +78,7 @@ func TestANewReopenFlagTakesBackAnEndThatWasMadeAtTheOtherOrigin(t *testing.T) {
 	first, backup := startPair(t)
 	backup.waitActing(false)
 	first.stop()
-	backup.control("end", "", http.StatusNoContent)
+	backup.control("end", "", http.StatusInsufficientStorage) // it is in effect, but nobody else has it
 	first = first.startAgain("--reopen")
 	eventually(t, "the reopening", func() bool { return !backup.warns("ended") && !first.warns("ended") })
 }
@@ -103,7 +103,7 @@ func reopenAfterAMissedEnd(t *testing.T, disk string) (first, stoppedBackup *nod
 	backup.waitActing(false)
 	eventually(t, "the seal", func() bool { names, _ := os.ReadDir(filepath.Join(first.data, "archive/seal")); return len(names) == 2 })
 	first.stop()
-	backup.control("end", "", http.StatusNoContent)
+	backup.control("end", "", http.StatusInsufficientStorage) // it is in effect, but nobody else has it
 	backup.stop()
 	folder := first.data
 	switch disk {

@@ -3,7 +3,7 @@
 package e2e
 
 import (
-	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/lab/knownbug"
+	"umbra/internal/stream/media/mediatest"
 )
 
 // expectRefusedStart starts an origin, which must exit with an error that has these words.
@@ -118,11 +118,11 @@ func TestARestoredOriginTakesNoOldSecretThroughATunnel(t *testing.T) {
 	first := startOrigin(t)
 	folder := folderWithKeyOf(t, first)
 	replaceSecrets(t, first).stop()
-	var seen error
-	if first.rebooted().startAgain("--data", folder).takesToken(first.Token) {
-		seen = errors.New("the token that was replaced works")
+	restored := first.rebooted().startAgain("--data", folder)
+	if restored.takesToken(first.Token) || !restored.takesToken(restored.Token) {
+		t.Error("the token that was replaced works, or the one that was printed does not")
 	}
-	knownbug.Open(t, "Until it has heard from its peers, a restored origin takes its old token and stream key through a tunnel that ends on its computer.", seen)
+	eventually(t, "an encoder with the old key to be refused", publish(t, restored.RTMPURL).exited)
 }
 
 func TestARestoredOriginShowsNothingAfterAnEndThatItsKeepersHave(t *testing.T) {
@@ -136,14 +136,16 @@ func TestARestoredOriginShowsNothingAfterAnEndThatItsKeepersHave(t *testing.T) {
 	}
 	origin = origin.startAgain("--data", folderWithKeyOf(t, origin))
 	encoder, viewer := publish(t, origin.RTMPURL), startViewer(t, origin.Link)
-	var seen error
-	eventually(t, "the encoder to be refused, or played", func() bool {
+	eventually(t, "the encoder to be refused", func() bool {
 		if viewer.status().State == "live" {
-			seen = errors.New("a viewer plays")
+			t.Fatal("a viewer plays")
 		}
-		return seen != nil || encoder.exited()
+		return encoder.exited()
 	})
-	knownbug.Open(t, "After an end, an origin that has lost its disk puts an encoder on its own computer on air until a peer tells it of that end.", seen)
+	for _, keeper := range keepers {
+		keeper.startAgain()
+	}
+	viewer.waitState("ended")
 }
 
 func TestAnOriginThatIsOnlyVouchedForConfirmsNoSecretToTheOther(t *testing.T) {
@@ -206,4 +208,24 @@ func TestACopyWithoutItsArchiveBringsBackNoPrintedToken(t *testing.T) {
 	if takesToken(t, fromAfar(t, again.HTTP), restored.Token) {
 		t.Error("a token of the copy's works")
 	}
+}
+
+func TestARestoredOriginShowsNothingFromItsStandardInputUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	first.stop()
+	path := filepath.Join(t.TempDir(), "show.ts")
+	mediatest.FFmpeg(t, nil, "-f lavfi -i color=s=32x32:r=5 -c:v libx264 -g 5 -pix_fmt yuv420p -t 600 "+path)
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	command := nodeCommand(t, "origin", "--rtmp", anyPort, "--stdin", "--data", folderWithKeyOf(t, first))
+	command.Stdin = file
+	restored := startNode(t, command)
+	eventually(t, "an encoder to be refused", publish(t, restored.RTMPURL).exited)
+	if read, _ := file.Seek(0, io.SeekCurrent); read != 0 {
+		t.Errorf("it has read %d bytes", read)
+	}
+	restored.control("keep-secrets", "", http.StatusNoContent)
+	restored.waitState("live")
 }

@@ -31,7 +31,7 @@ func TestASenderKeepsWhatAnOriginWantedThatReachedNobody(t *testing.T) {
 	for _, n := range others {
 		n.kill()
 	}
-	backup.control("reopen", "", 204)
+	backup.control("reopen", "", 507) // it is in effect, but nobody else has it
 	backup.stop()
 	time.Sleep(margin) // an encoder's first burst is dated a little earlier than it comes
 	start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 0, seconds)+" -c copy -f flv "+site.RTMPURL)).wait()

@@ -20,6 +20,7 @@ func TestEveryReplayHasEachPictureOnceIfTwoOriginsShareNoCut(t *testing.T) {
 	paired.stop()
 	first := startOrigin(t, "--data", paired.data, "--listen", ownPort(t)) // at an address that the backup does not know
 	backup := startOrigin(t, "--backup", paired.Link, "--data", folderWithKeyOf(t, paired))
+	backup.vouchNotClosed()
 	origins := []*node{first, backup}
 	for _, origin := range origins {
 		startKeepers(t, origin, 3)

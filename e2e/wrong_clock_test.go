@@ -114,7 +114,7 @@ func TestSegmentNumbersRiseAcrossARestoreWithTheClockSetBack(t *testing.T) {
 	count, before := newest()
 	var ahead atomic.Int64
 	ahead.Store(int64(-time.Hour))
-	publish(t, originWithClock(t, folderWithKeyOf(t, origin), port, &ahead).RTMPURL)
+	publish(t, originWithClock(t, folderWithKeyOf(t, origin), port, &ahead).keepSecrets().RTMPURL)
 	eventually(t, "the restored origin's counts to be above the old ones", func() bool {
 		now, c := newest()
 		return now > count+3 && c.Sequence > before.Sequence && c.Stretch > before.Stretch && c.Video[0].DTS > before.Video[0].DTS

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,7 +21,7 @@ func (w *world) control(p *peer, name, body string) {
 	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
 	request, err := http.NewRequest("POST", "http://"+p.http+"/control/"+name, strings.NewReader(body))
 	must(w.t, err)
-	request.Header.Set("Authorization", "Bearer "+p.token)
+	request.Header.Set("Authorization", fmt.Sprint("Bearer ", p.token.Load()))
 	response, err := client.Do(request)
 	must(w.t, err)
 	if response.Body.Close(); response.StatusCode != http.StatusNoContent {

@@ -31,7 +31,7 @@ type order struct{ control, body, subject, value string }
 // decide gives an order, and reports whether the origin confirmed it. It is recorded unless it surely had no effect.
 func (w *world) decide(origin *peer, o order) (confirmed bool) {
 	request, _ := http.NewRequestWithContext(w.ctx, "POST", "http://"+origin.http+"/control/"+o.control, strings.NewReader(o.body))
-	request.Header.Set("Authorization", "Bearer "+w.token)
+	request.Header.Set("Authorization", fmt.Sprint("Bearer ", origin.token.Load()))
 	request.Close = true
 	began, status := w.now(), 0
 	response, err := http.DefaultClient.Do(request)
@@ -143,8 +143,8 @@ func TestEachConfirmedDecisionHoldsAfterFaults(t *testing.T) {
 
 	acting, standing := s.settle()
 	heal := split.do(s.world, acting)
-	if confirmed.set("end", "ended"); !s.decide(standing, order{"end", "", "end", "ended"}) {
-		t.Fatal("the end was refused")
+	if confirmed.set("end", "ended"); s.decide(standing, order{"end", "", "end", "ended"}) {
+		t.Fatal("the end was confirmed, though no other origin or keeper can have it") // it must still come to hold
 	}
 	time.Sleep(3 * time.Second)
 	heal()

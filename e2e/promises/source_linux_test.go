@@ -92,7 +92,7 @@ func (w *world) openSource(origin *peer) net.Conn {
 	if err != nil {
 		return nil
 	}
-	fmt.Fprintf(conn, "POST /source HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", w.token)
+	fmt.Fprintf(conn, "POST /source HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", origin.token.Load())
 	return conn
 }
 

@@ -22,18 +22,18 @@ import (
 // world is one broadcast on the hosts 10.N.0.x. Only the test's goroutine
 // starts, stops and parts peers.
 type world struct {
-	t           *testing.T
-	number      int32
-	dir         string
-	temp        string // the temporary folder of all its peers
-	began       time.Time
-	random      *rand.Rand
-	link, token string
-	all         []*peer
-	clients     string // the host of stations and fetchers
-	ctx         context.Context
-	workers     sync.WaitGroup
-	played      chan struct{} // tells whoever is waiting that a viewer has played a chunk
+	t       *testing.T
+	number  int32
+	dir     string
+	temp    string // the temporary folder of all its peers
+	began   time.Time
+	random  *rand.Rand
+	link    string
+	all     []*peer
+	clients string // the host of stations and fetchers
+	ctx     context.Context
+	workers sync.WaitGroup
+	played  chan struct{} // tells whoever is waiting that a viewer has played a chunk
 
 	mu sync.Mutex // guards the record, and is never held for long
 	record
@@ -41,8 +41,8 @@ type world struct {
 
 // peer is a data folder, its addresses, and its present process.
 type peer struct {
-	token string // unlocks its controls
-	rtmp  string // where an origin takes an encoder
+	token atomic.Value // the string that its last start printed, which unlocks its controls
+	rtmp  string       // where an origin takes an encoder
 	*history
 	role, data, listen, http string
 	args                     []string
@@ -167,11 +167,10 @@ func (w *world) start(p *peer) *peer {
 		w.t.Fatalf("%s did not start: %v\n%s", p.name, err, text)
 	}
 	if w.link == "" {
-		if w.link = ready.Link; w.token != ready.Token { // after a restart it is the same, and the source is reading it
-			w.token = ready.Token
-		}
+		w.link = ready.Link
 	}
-	p.token, p.rtmp = ready.Token, ready.RTMP
+	p.token.Store(ready.Token)
+	p.rtmp = ready.RTMP
 	exited := make(chan struct{})
 	l.id, p.life, p.cmd, p.exited = ready.Peer, l, cmd, exited
 	w.write(func(now time.Duration) { w.lives = append(w.lives, l); p.stopped.set(now, false) })

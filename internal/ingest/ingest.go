@@ -74,8 +74,8 @@ type Config struct {
 	Sink Sink
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
-	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows. It may wait, and is asked before the key is compared.
-	Bars func(from string) bool
+	// Bars, if set, reports whether encoders are refused whatever key they show. It may wait, and is asked before the key is compared.
+	Bars func() bool
 	// CutOff, if set, takes chunks of the video that was still waiting when an encoder was hung up on. It must not block.
 	CutOff func(chunk []byte)
 	// Leftovers may be nil.
@@ -90,7 +90,7 @@ type Config struct {
 // concurrent use.
 type Ingest struct {
 	*input   // the one that takes Config.Key
-	bars     func(from string) bool
+	bars     func() bool
 	health   *health.Set
 	rate     func() unit.Rate
 	switcher switcher

@@ -11,7 +11,7 @@ func (in *input) key() string { return *in.secret.Load() }
 
 // admit returns the input whose key an encoder has shown. If it refuses the encoder, it tells the operator why.
 func (in *Ingest) admit(src source, showsKeyOf func(*input) bool) *input {
-	barred := in.bars != nil && in.bars(src.from)
+	barred := in.bars != nil && in.bars()
 	found := in.find(showsKeyOf)
 	switch {
 	case found == nil:

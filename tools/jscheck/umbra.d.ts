@@ -153,6 +153,7 @@ interface TelescopeAddresses {
 interface Programme {
   title?: string;
   starts_ms?: number;
+  end_unsure?: boolean;
   telescope?: string;
   announcement?: { text: string; until_ms: number };
   markers?: Marker[];

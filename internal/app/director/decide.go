@@ -162,5 +162,8 @@ func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 		err = d.secure()
 		saving.Wait()
 	}
+	if err == nil && !d.awaitAcknowledgement() {
+		return errUnacknowledged
+	}
 	return err
 }

@@ -34,7 +34,7 @@ type accounts struct {
 func (o *origin) openAccounts() *accounts {
 	last := o.record.current()
 	a := &accounts{origin: o, earlier: last.Losses, unknown: archive.Unknown{Own: last.UnknownLosses, Other: last.UnknownAtOther}, settled: last.Reserved}
-	if last.Unsettled && (!last.Ended || last.Backlog) || (o.recordLost || archive.Restored(o.Dir.Path)) && o.cfg.Backup == nil || o.ArchiveLost && !o.recordLost {
+	if last.Unsettled && (!last.Ended || last.Backlog) || (o.recordLost || archive.Restored(o.Dir.Path)) && !o.isBackup || o.ArchiveLost && !o.recordLost {
 		a.countEarlierAsUnknown()
 	}
 	o.record.update(func(s *recordState) { s.Unsettled, s.UnknownLosses = true, a.unknown.Own })

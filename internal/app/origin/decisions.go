@@ -15,7 +15,7 @@ import (
 )
 
 func (o *origin) loadDecisions() (err error) {
-	record, backup := o.record.current(), o.cfg.Backup != nil
+	record, backup := o.record.current(), o.isBackup
 	o.director, err = director.Open(director.Config{
 		Dir: o.Dir, Log: o.Log, Health: o.Health, Now: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()),
 		Flags: director.Flags{Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, Backup: backup},

@@ -58,6 +58,10 @@ func (o *origin) listenForEncoders() error {
 		}
 		o.Go(func(ctx context.Context) error {
 			defer o.cfg.Stdin.Close()
+			// The peers may know of an end. A backup reads on, since it only stands by, and one encoder may feed both origins.
+			if !o.isBackup && !o.hold.awaitRelease(ctx) {
+				return nil
+			}
 			// Only the operator ends an event, so the origin outlives its input.
 			err := read(ctx, o.cfg.Stdin)
 			if ctx.Err() == nil {

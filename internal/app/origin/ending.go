@@ -21,7 +21,7 @@ var alreadyEnded = health.Warning{
 
 // reopenFlagKey has a value while the origin that it names has a --reopen which has been used.
 func (o *origin) reopenFlagKey() decision.Key {
-	return decision.KeyOf("reopen-flag", strconv.FormatBool(o.cfg.Backup != nil))
+	return decision.KeyOf("reopen-flag", strconv.FormatBool(o.isBackup))
 }
 
 const flagUsed = "used"
@@ -49,6 +49,11 @@ func (o *origin) reopens() bool {
 		if reopen && last.Ended {
 			o.Log.Warn("the broadcast stays ended, because it was ended after --reopen was first given")
 		}
+		return false
+	}
+	if reopen && o.cfg.Backup != nil && (o.recordLost || archive.Restored(o.Dir.Path)) {
+		o.Log.Warn("--reopen does nothing at a folder's first start with --backup, since the command may be that of an origin which has used it: reopen on the console")
+		o.record.update(func(s *recordState) { s.ReopenUsed = true })
 		return false
 	}
 	if reopen {

@@ -68,6 +68,8 @@ type Config struct {
 type origin struct {
 	*daemon.Daemon
 	cfg        Config
+	isBackup   bool // it has the backup's seat
+	reseated   bool // this process had the other seat before
 	secrets    secretExchange
 	hold       secretHold
 	record     *record
@@ -90,11 +92,9 @@ type origin struct {
 	reopening reopening
 }
 
-// Run is the origin, until ctx ends.
-func Run(ctx context.Context, cfg Config) error {
-	if err := director.CheckRate("--stream", cfg.Rate, cfg.Upload); err != nil {
-		return err
-	}
+// run is the origin in one seat.
+func (o *origin) run(ctx context.Context) error {
+	cfg := o.cfg
 	if cfg.Backup != nil {
 		if err := checkBackupKey(cfg.Data, cfg.Backup); err != nil {
 			return err
@@ -109,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer d.Close()
-	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
+	o.Daemon, o.history = d, newHistory(dir, d.Log)
 	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.takeSenders, o.attachDirector} {
 		if err := step(); err != nil {
 			return err
@@ -146,6 +146,7 @@ func (o *origin) openDisk() (err error) {
 		return err
 	}
 	o.recordLost = !o.FreshKey && reflect.ValueOf(o.record.current()).IsZero()
+	o.chooseSeat()
 	o.holdOldSecrets()
 	return nil
 }
@@ -159,7 +160,7 @@ func (o *origin) makeRoot() (err error) {
 	own, _ := invite.Resolve(starting, o.Link.Origins)
 	o.MapPort(own, o.mapped)
 	archiving := o.ArchiveConfig()
-	archiving.Standby, archiving.Guest = o.cfg.Backup != nil, o.sendersProtocol()
+	archiving.Standby, archiving.Guest = o.isBackup, o.sendersProtocol()
 	keep := archive.NewOrigin(archiving)
 	o.Archive, o.keep = keep, keep
 	keep.NoteEnd(o.director.Decisions().EndVersion())
@@ -213,9 +214,9 @@ func (o *origin) makeRoot() (err error) {
 			SetAside:   keep.SetAside,
 
 			MayLackRate: o.doubtRate(),
-			Backup:      o.cfg.Backup != nil,
+			Backup:      o.isBackup,
 		},
-			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, Counter: counts,
+			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnSeatTaken: o.watchSeat(), Counter: counts,
 			OnOthersChunk: func(c *chunk.Chunk) {
 				counts.follow(c)
 				keep.Follow(c)

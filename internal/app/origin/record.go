@@ -46,6 +46,8 @@ type recordState struct {
 	Ended  bool      `json:"ended"`
 	// Decided is when the operator last ended or reopened the broadcast, in Unix nanoseconds. Between two origins, the later decision holds.
 	Decided unit.Instant `json:"decided,omitzero"`
+	// ReplacesFirst says that the origin has the first one's seat, though it is started with --backup.
+	ReplacesFirst bool `json:"replaces_first,omitzero"`
 	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
 	ReopenUsed bool `json:"reopen_used,omitzero"`
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.

@@ -37,7 +37,7 @@ func (o *origin) keepFigures() error {
 	o.Go(onDisk(func(context.Context) { book.Keep(recording, o.Dir) }))
 	o.Go(func(ctx context.Context) error {
 		defer stopped()
-		o.recordFigures(ctx, recap.NewRecorder(book, o.cfg.Backup != nil, o.FreshKey))
+		o.recordFigures(ctx, recap.NewRecorder(book, o.isBackup, o.FreshKey))
 		return nil
 	})
 	o.Web.HandleFunc("GET /report.json", func(w http.ResponseWriter, r *http.Request) { o.serveReport(w, r, book) })

@@ -2,9 +2,8 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"net/netip"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,11 @@ import (
 )
 
 const (
-	// askPeersFor is how long after any start callers on other computers wait for the origin to ask its peers whether the secrets were replaced.
+	// askPeersFor is how long after any start callers wait for the origin to ask its peers whether the secrets were replaced.
 	// The stream must be back within 5 s, even if every peer is off.
 	askPeersFor = 2 * time.Second
+	// askPeersForCopy takes its place at a start from a copy. Callers are then refused after it, and ffmpeg exits when it is refused.
+	askPeersForCopy = 10 * time.Second
 	// answerPoll is how often it looks for their answer meanwhile.
 	answerPoll = 10 * time.Millisecond
 	// releasePoll is how often an origin that holds its secrets looks after that.
@@ -27,7 +28,8 @@ const (
 )
 
 // secretHold guards an origin that starts from its key alone, or from a copy. Its token and stream key may have leaked and been
-// replaced since. So they work only from this computer, until the other origin, the keepers or the operator have confirmed them.
+// replaced since. So they work for nobody, until the other origin, the keepers or the operator have confirmed them.
+// A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
 	on atomic.Bool
 	// vouched says that the archive had stopped waiting for its keepers before this start, so it cannot tell when they have answered.
@@ -36,22 +38,23 @@ type secretHold struct {
 	keptByOperator atomic.Bool
 	// printed is the token that was made for this run, if any.
 	printed string
-	// asked is closed once the peers have answered, or askPeersFor is over. A snapshot of a whole disk looks like a plain restart, so each start asks.
-	asked <-chan struct{}
+	// asked is closed once the peers have answered, or have had their time. A snapshot of a whole disk looks like a plain restart, so each start asks.
+	asked    <-chan struct{}
+	answered func() // closes asked
 }
 
 var secretsHeld = health.Warning{
 	Code: "secrets-held", Severity: health.Degraded,
 	Text: "This origin started from a copy, so its token and stream key may have been replaced since. " +
-		"Until it hears from the other origin or its keepers, it takes them only from this computer.",
-	Advice: "If you have replaced neither since the copy was made, choose \"Keep the old stream key\" on the console. The token that was printed at this start works from anywhere.",
+		"Until it hears from the other origin or its keepers, it refuses both, and every encoder.",
+	Advice: "If you have replaced neither since the copy was made, choose \"Keep the old stream key\" on the console. The token that was printed at this start works meanwhile.",
 }
 
 // holdOldSecrets must come before the archive opens, and before anybody can connect.
 func (o *origin) holdOldSecrets() {
 	asking, answered := context.WithCancel(context.Background())
-	o.hold.asked = asking.Done()
-	o.Go(func(ctx context.Context) error { return o.confirmSecrets(ctx, answered) })
+	o.hold.asked, o.hold.answered = asking.Done(), answered
+	o.Go(o.confirmSecrets)
 	last, copied := o.record.current(), !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path)
 	held := copied || last.SecretsHeld
 	o.hold.vouched = held && !copied
@@ -67,31 +70,35 @@ func (o *origin) holdOldSecrets() {
 	}
 }
 
-// releaseSecrets ends the hold.
+// releaseSecrets ends the hold, and then records that for later starts. Callers do not wait for the disk, which may hang.
 func (o *origin) releaseSecrets() error {
-	if !o.hold.on.Load() {
+	if !o.hold.on.Swap(false) {
 		return nil
 	}
+	o.hold.answered()
+	defer o.Health.Clear(secretsHeld.Code)
 	if err := o.keep.KeepSecrets(); err != nil && !o.hold.vouched { // an archive that is vouched for has nothing to record
-		return err
+		return fmt.Errorf("the secrets are in use, but %w, so a restart would hold them again: %w", httpapi.ErrNotSaved, err)
 	}
 	o.record.update(func(s *recordState) { s.SecretsHeld = false })
 	o.record.awaitWrite()
-	o.hold.on.Store(false)
-	o.Health.Clear(secretsHeld.Code)
 	return nil
 }
 
 // confirmSecrets lets callers in as the peers answer. What those know is put in force first.
-func (o *origin) confirmSecrets(ctx context.Context, answered func()) error {
-	asking, cancel := context.WithTimeout(ctx, askPeersFor)
+func (o *origin) confirmSecrets(ctx context.Context) error {
+	patience := askPeersFor
+	if o.hold.on.Load() {
+		patience = askPeersForCopy
+	}
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for asking.Err() == nil && !o.hasHeardPeers() {
 		wait.For(asking, answerPoll)
 	}
-	context.AfterFunc(asking, answered) // the next step may hang with the disk
+	context.AfterFunc(asking, o.hold.answered) // the next step may hang with the disk
 	o.applyAnswers()
-	answered()
+	o.hold.answered()
 	for o.hold.on.Load() && wait.For(ctx, releasePoll) {
 		o.applyAnswers()
 	}
@@ -107,7 +114,7 @@ func (o *origin) hasHeardPeers() bool {
 
 // peersHaveConfirmed does not count the operator's vouching for the archive at either origin, which says nothing about secrets.
 func (o *origin) peersHaveConfirmed() bool {
-	by, other := o.keep.InformedBy(), o.director.Decisions().Get(holdKey(o.cfg.Backup == nil)).Value
+	by, other := o.keep.InformedBy(), o.director.Decisions().Get(holdKey(!o.isBackup)).Value
 	if by.Other && other == heldThoughVouched { // the archive may have taken that origin's word in place of the keepers'
 		return false
 	}
@@ -122,7 +129,7 @@ const heldAndWaiting, heldThoughVouched = "waiting", "vouched"
 
 // tellOfHold keeps this origin's holdKey up to date.
 func (o *origin) tellOfHold() {
-	set, key, value := o.director.Decisions(), holdKey(o.cfg.Backup != nil), heldAndWaiting
+	set, key, value := o.director.Decisions(), holdKey(o.isBackup), heldAndWaiting
 	switch {
 	case !o.hold.on.Load():
 		value = ""
@@ -138,37 +145,29 @@ func (o *origin) applyAnswers() {
 	informed := o.peersHaveConfirmed()
 	o.director.CatchUp()
 	if informed {
-		o.releaseSecrets() // if this fails, the next call tries again
+		o.releaseSecrets() // if this fails, the next start asks again
 	}
 }
 
-// isLocal reports whether a caller is on this computer, given its host and port.
-func isLocal(from string) bool {
-	caller, _ := netip.ParseAddrPort(from)
-	return caller.Addr().Unmap().IsLoopback()
-}
-
-// barsRemote reports whether callers on other computers are shut out. Just after the start it waits, and the secrets may change meanwhile.
-func (h *secretHold) barsRemote() bool {
+// bars reports whether the secrets on the disk are refused. Just after the start it waits, and they may change meanwhile.
+func (h *secretHold) bars() bool {
 	<-h.asked
 	return h.on.Load()
 }
 
-// bars is ingest.Config.Bars.
-func (h *secretHold) bars(from string) bool { return !isLocal(from) && h.barsRemote() }
-
-// proxyHeaders show that a web server on this computer has passed a request on for somebody else.
-var proxyHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}
+// awaitRelease reports whether the hold is over. It is false only if ctx has ended.
+func (h *secretHold) awaitRelease(ctx context.Context) bool {
+	for h.on.Load() && wait.For(ctx, answerPoll) {
+	}
+	return ctx.Err() == nil
+}
 
 // guard admits a request to the controls.
 func (o *origin) guard(r *http.Request) *httpapi.Refusal {
-	proxied := slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
-	local := isLocal(r.RemoteAddr) && !proxied
-	isShared := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil }
 	token := httpapi.TokenOf(r)
+	isValid := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil || o.isOwnToken(token) }
 	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
-	barred := !local && (isShared() || o.isOwnToken(token) && token != o.hold.printed) && o.hold.barsRemote()
-	if !barred && (isShared() || o.isOwnToken(token)) {
+	if isValid() && (token == o.hold.printed || !o.hold.bars()) && isValid() {
 		return nil
 	}
 	return httpapi.NoToken

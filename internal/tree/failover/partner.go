@@ -145,16 +145,16 @@ func mayCheck(now unit.Instant, budget *unit.Bucket) bool {
 	return budget.Take(now, 8*checkRate, 1, checkBurst)
 }
 
-// verify reports whether a beacon is the other origin's. That one's address has a budget of its own, so that strangers cannot drown its beacons.
+// verify reports whether a beacon is another origin's. The other's address has a budget of its own, so that strangers cannot drown its beacons.
 func (p *partner) verify(now unit.Instant, from netip.AddrPort, m *wire.Beacon) bool {
 	budget := &p.checks
 	if from == p.addr {
 		budget = &p.beacons
 	}
-	if m.From == p.cfg.Self || !m.Backup && !p.cfg.Backup || !mayCheck(now, budget) || p.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
+	if m.From == p.cfg.Self || !mayCheck(now, budget) || p.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
 		return false
 	}
-	p.rumour = true
+	p.rumour = p.rumour || m.Backup != p.cfg.Backup
 	return true
 }
 

@@ -99,6 +99,10 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 	if !p.verify(now, from, m) {
 		return
 	}
+	if m.Backup == b.cfg.Backup {
+		b.onSameSeat(now, from, m)
+		return
+	}
 	if isCarried(m) {
 		b.takeDecisions(now, m)
 		return

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// showAtPair returns two origins with a source and a viewer.
+func showAtPair(t *testing.T) (first, backup *node) {
+	first, backup = startPair(t)
+	feed(t, first, 'a')
+	feed(t, backup, 'a')
+	startViewer(t, first.Link).waitState("live")
+	return first, backup
+}
+
+// replaceFirst follows the manual: once the backup has the show, the first origin's command runs on the key alone, with --backup added.
+func replaceFirst(t *testing.T, first, backup *node, more ...string) *node {
+	first.kill()
+	backup.waitActing(true)
+	n := first.startAgain(append(more, "--http", ownPort(t), "--data", folderWithKeyOf(t, first), "--backup", first.Link)...)
+	eventually(t, "it to start again in the other role", func() bool { return strings.Count(n.stdout.String(), `"event":"ready"`) == 2 })
+	eventually(t, "the two to meet", func() bool { return n.pair().Present && backup.pair().Present })
+	n.waitSecretsConfirmed()
+	n.Token = first.Token
+	return n
+}
+
+func TestAReplacementWithBackupTakesTheFirstOriginsRole(t *testing.T) {
+	t.Parallel()
+	first, backup := showAtPair(t)
+	replacement := replaceFirst(t, first, backup)
+	if replacement.pair().IsBackup || !backup.pair().IsBackup {
+		t.Errorf("the two have %+v and %+v", replacement.pair(), backup.pair())
+	}
+	replacement.control("end", "", http.StatusNoContent)
+	backup.stop()
+	replacement.stop()
+	if again := replacement.startAgain(); again.pair().IsBackup || !again.warns("ended") {
+		t.Errorf("after a restart, it has %+v", again.pair())
+	}
+}
+
+func TestAReplacementsUsualReopenFlagUndoesNoEnd(t *testing.T) {
+	t.Parallel()
+	first, backup := showAtPair(t)
+	first.control("end", "", http.StatusNoContent)
+	replacement := replaceFirst(t, first, backup, "--reopen")
+	backup.control("programme", `{"title":"Over"}`, http.StatusNoContent)
+	waitDecided("2 Mbps Over", replacement)
+	if !replacement.warns("ended") || !backup.warns("ended") {
+		t.Error("the broadcast is open again")
+	}
+}

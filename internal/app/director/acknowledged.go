@@ -1,0 +1,49 @@
+package director
+
+// An end or a reopening that only this computer has is lost with it. The other origin, or this one on a new disk, would then go on as before.
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/app/httpapi"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
+	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
+)
+
+// acknowledgeWithin is how long such a control waits for another computer, beyond tellWithin. The console waits for 8 s in all.
+const acknowledgeWithin = 3 * time.Second
+
+var errUnacknowledged = fmt.Errorf("the change is in effect here, but %w on any other computer, since neither a keeper nor a second origin answers. "+
+	"Leave this origin running until one does, or press the same button at the other origin", httpapi.ErrNotSaved)
+
+// awaitAcknowledgement reports whether the other origin or a keeper has the last end or reopening, or the broadcast has neither.
+func (d *Director) awaitAcknowledgement() bool {
+	set, archive := d.Decisions(), d.parts.Archive
+	if set.Get(backupKey).Value == "" && !archive.KnowsKeepers() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), acknowledgeWithin)
+	defer cancel()
+	var byKeeper atomic.Bool
+	go func() { byKeeper.Store(archive.AwaitKeeper(ctx, catalogue.SettingOf(set.Get(decision.End)))) }()
+	for {
+		var byOther, otherMay bool
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
+			byOther, otherMay = !node.EndUntold(), node.Untold(now)
+		})
+		switch {
+		case byOther:
+			return true
+		case ctx.Err() == nil && (otherMay || archive.KnowsKeepers()) && !byKeeper.Load():
+			wait.For(ctx, 10*time.Millisecond)
+		default:
+			return byKeeper.Load()
+		}
+	}
+}
