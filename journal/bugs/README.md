@@ -619,6 +619,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After `close`, a removed telescope's key worked again at a restored origin](closing-forgot-removed-telescopes.md)
 - [A stop gave up on waiting video after one stall of the disk, and exited with 0](stop-gave-up-after-one-stall.md)
 - [Viewers lost the announcement for a moment at a takeover](takeover-hid-the-announcement.md)
+- [After `--reopen` on a copy, `export` doubted the first minute](reopened-minute-in-doubt.md)
+- [An end or a reopening was confirmed before any other computer had it](end-confirmed-with-nobody-told.md)
+- [Viewers were told of an end as if it were sure, though the other origin was silent](end-said-to-be-sure.md)
+- [A restored origin took its old secrets through a tunnel, and went on air after an end](old-secrets-from-own-computer.md)
+- [An old copy of a closed archive's origin archived a show that the closed list lacks](show-archived-after-closing.md)
+- [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
+- [After the first origin was replaced as the manual says, both origins were backups](two-backups.md)
+- [After an upgrade, `close` forgot a sender whose seconds still waited on the origin's disk](upgrade-forgot-waiting-senders.md)
 - [An end that is heard of after the closing shrinks the closed show](late-end-shrinks-closed-show.md)
 - [A copy's doubt outlived an origin that had settled it](doubt-outlived-the-origin.md)
 - [A viewer played a second twice after it had waited in vain for an origin's time](second-twice-after-waiting-for-the-time.md)

@@ -6,8 +6,9 @@
 
 **Cause.** Readers apply every record of an end, also one that reached the catalogue after the closing.
 
-**Fix.** None yet, and none was built. Readers could ignore such records beyond the last checkpoint's entries, but later checkpoints also name the records that a closed archive still takes. So the closing itself would have to name its entries, which is a change of format.
+**Fix.** The closing now copies the settings that say what was on air, under keys of their own, before it signs the last checkpoint. Readers of a closed archive go by those copies. Origins never see them, and still learn of a later end.
+Naming the closing's entries would not do, since later checkpoints also name the records that a closed archive still takes.
 
-**Test.** TestAnEndThatIsHeardOfAfterTheClosingTakesNothingFromTheShow is expected to fail.
+**Test.** TestAnEndThatIsHeardOfAfterTheClosingTakesNothingFromTheShow.
 
-**Cost.** None.
+**Cost.** One more record at the closing. An archive that the fifth release closed has no copies, and is read as before.
