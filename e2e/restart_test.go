@@ -74,6 +74,9 @@ func restartOrigin(t *testing.T, labPath, disk string, skewS int) {
 	}
 	first.cmd.Path, first.cmd.Env = labPath, append(first.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%d}`, skewS))
 	second := first.startAgain()
+	if backup != "" {
+		second.keepSecrets() // it has no keepers to ask
+	}
 	if second.Link != first.Link || !second.takesToken(first.Token) || backup == "" && second.Token != first.Token {
 		t.Fatalf("the link and token were %s %s, and are %s %s", first.Link, first.Token, second.Link, second.Token)
 	}

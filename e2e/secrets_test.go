@@ -102,7 +102,12 @@ func restoreBesideKeepers(t *testing.T, count, off int) {
 		keeper.kill()
 	}
 	origin.kill()
-	expectNewSecrets(t, origin.rebooted().startAgain("--data", restored), restored, oldToken)
+	origin = origin.rebooted().startAgain("--data", restored)
+	if off >= 3 { // those may know of a later replacement still, so the operator must answer for them
+		eventually(t, "the keeper's secrets to be in use", func() bool { return origin.warns("secret-replaced-elsewhere") })
+		origin.keepSecrets()
+	}
+	expectNewSecrets(t, origin, restored, oldToken)
 }
 
 // To the restored origin, a stale secrets.json beside the key's first copy looks like a fresh edit.
