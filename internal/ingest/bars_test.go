@@ -11,7 +11,7 @@ func TestABarredEncoderIsRefusedAndNotBlamedForItsKey(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	var released atomic.Bool
-	r.bars = func(string) bool { return !released.Load() }
+	r.bars = func() bool { return !released.Load() }
 	failing(t, good+"-t 20 -f flv "+r.RTMPURL(r.listenRTMP()))
 	r.wantWarning(codeWrongKey, "RTMP", "has the stream key")
 
@@ -34,7 +34,7 @@ func TestABarredEncoderIsRefusedAndNotBlamedForItsKey(t *testing.T) {
 func TestAKeyThatIsReplacedWhileAnEncoderWaitsIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.bars = func(string) bool {
+	r.bars = func() bool {
 		r.SetKey("anotherstreamkey")
 		return false
 	}
