@@ -303,6 +303,7 @@ func (r release) opensWhole() (origin *node, keepers []*node) {
 		})
 	})
 	r.serves(link, archived)
+	must(t, umbra(t, "archive", "vouch", "--data", r.path("origin")).Run()) // as after any break of over a day
 	r.stationsWork(link)
 	r.viewerPlaysOn(origin, link)
 	return origin, keepers

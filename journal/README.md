@@ -88,6 +88,7 @@ describes the product as it is today.
 - [Decisions that no origin can miss](sure-decisions.md)
 - [Telling a restart from a rollback](boot-note.md)
 - [Any start may be from an old disk](any-start-may-be-old.md)
+- [A computer answers only for a brief break](only-a-brief-break.md)
 - [Who may still owe the archive something](who-still-owes.md)
 - [Counting hosts that strangers reach](hosts-that-strangers-reach.md)
 - [One rule for every deletion](archive-deletion.md)

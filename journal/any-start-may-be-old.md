@@ -32,3 +32,5 @@ They no longer are: a run on another computer that goes on the operator's word t
   A trial held them in the spool whenever a restored origin takes no file. The show was then not archived, and 17 other tests of old and empty disks still passed. It was dropped because an origin that is restored during the event,
   and whose earlier keepers are gone, is in the same state. Its whole show would wait on one disk for the operator, while the open bug leaves a later show on three hosts.
   It was [built after all](bugs/show-archived-after-closing.md), once such an origin needed its operator to take an encoder.
+
+[A later design](only-a-brief-break.md) closes the move back, the upgrade and the clock.

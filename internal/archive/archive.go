@@ -107,6 +107,9 @@ type Config struct {
 	Conduct Conduct
 	// ClockOffset, if set, is added to the wall clock.
 	ClockOffset func() time.Duration
+	// Uptime replaces that of the computer, and BriefBreak the longest break that an origin answers for. Only tests set them.
+	Uptime     func() time.Duration
+	BriefBreak time.Duration
 
 	// Machine names the computer, AlwaysOn says that it stays on at night, Tick is the unit of all waits,
 	// and BlockBytes that of the drive's room. Only tests set them, to run many hosts and days in one process.

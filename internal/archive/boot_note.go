@@ -24,6 +24,8 @@ type bootNote struct {
 
 func bootNoteOf(cfg Config) bootNote { return noteFor("umbra boot note", cfg) }
 
+func awakeNoteOf(cfg Config) bootNote { return noteFor("umbra awake note", cfg) }
+
 // A Note lasts until the computer restarts.
 type Note interface {
 	Load() []byte

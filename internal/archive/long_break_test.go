@@ -36,6 +36,7 @@ func TestAfterTwoDaysOffNeitherTheNoteNorTheKeepersAnswerForTheOrigin(t *testing
 	must(t, s.syncsWithoutLaterFile(10*tick))
 	s.await("the warning", func() bool { return s.origin.hasWarning("archive-stations-held") })
 	s.vouch()
+	s.origin.countBreaksAsBrief()
 	restartAll(s.origin)
 	s.awaitSync()
 	must(t, s.addOneAs(east))

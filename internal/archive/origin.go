@@ -17,6 +17,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk/drive"
+	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
@@ -90,6 +91,10 @@ func NewOrigin(cfg Config) *Origin {
 	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
 	o.feed.BootNote, o.feed.Broadcast = bootNoteOf(cfg), identity.KeyOf(cfg.Key)
+	o.feed.AwakeNote, o.feed.Uptime, o.feed.BriefBreak = awakeNoteOf(cfg), machine.Uptime, cfg.BriefBreak
+	if cfg.Uptime != nil {
+		o.feed.Uptime = cfg.Uptime
+	}
 	o.feed.Folder, _ = filepath.Abs(cfg.Dir) // this fails only if the folder cannot be opened either
 	o.feed.NoteStations(folderIn(cfg.Dir))
 	o.handler = browseHandler(cfg.ClaimPort, func(context.Context) (httpSource, error) {

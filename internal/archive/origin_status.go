@@ -153,6 +153,9 @@ func (o *Origin) warn(status Status) {
 	} else if r != nil && r.AfterBoot() {
 		unconfirmed.Text = "This origin's computer has restarted, or is another one. If its disk is an old copy, the keepers that answer may all have missed some files. So mirrors can copy, but not sync, and nothing can be published."
 		unconfirmed.Advice = "Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."
+	} else if r != nil && r.AfterBreak() {
+		unconfirmed.Text = "This origin was off or frozen for over 30 s. If it ran on another computer meanwhile, the keepers that answer may all have missed some files. So mirrors can copy, but not sync, and nothing can be published."
+		unconfirmed.Advice = "Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."
 	} else if r != nil && r.Unwatched() {
 		unconfirmed.Text = "No keeper that answers has been on ever since this origin last ran. If its disk is an old copy, or the other origin went on without it, they may all have missed some files, so mirrors can copy, but not sync."
 		unconfirmed.Advice = "Start the keepers that were on last. Once the list has the newest files, vouch for this origin on the console or with umbra archive vouch."

@@ -47,6 +47,7 @@ func (h *host) wantOwed(how archive.Curation, words string) {
 func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
+	s.origin.countBreaksAsBrief()
 	s.addFrame(1000)
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Serial: 1})
 	restartAll(s.origin)
@@ -64,6 +65,7 @@ func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 func TestOnlyASenderThatHasAnEarlierRunsSecondsAnswersForThem(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
+	s.origin.countBreaksAsBrief()
 	s.addFrame(1000)
 	hear := s.origin.origin.HearSender
 	hear(rpc.Debt{Telescope: "east", Run: 1, Folder: 10, Left: 26, State: rpc.Stopped})
@@ -169,6 +171,7 @@ func TestAnAddWhoseCardIsPulledOwesItsFiles(t *testing.T) {
 func TestTheOtherOriginMustSayThatNothingWaitsThere(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
+	s.origin.countBreaksAsBrief()
 	backup := s.addBackup()
 	s.awaitPair(backup)
 	backup.origin.HearSender(rpc.Debt{Telescope: "west", Run: 1, Serial: 1, Left: 40})
@@ -288,6 +291,7 @@ func TestNoWordFromBeforeAReopeningSettlesADebt(t *testing.T) {
 func TestASenderFromBeforeTheUpgradeKeepsTheArchiveOpenUntilItIsHeard(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
+	s.origin.countBreaksAsBrief()
 	s.awaitAdmin(s.origin)
 	link := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 5, Number: 1}, chain.TelescopeSum("east"))}.Link()
 	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe, Link: link}, [][]byte{noise(1000)})

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,14 +28,18 @@ func (s *swarm) addsThoughRevoked(revoked station.Credentials) error {
 }
 
 // An origin that runs on while it is cut off plays the snapshot. A copy of it plays the origin that went on, and revokes the station.
-func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
-	s := newSwarm(t, 3)
-	east := s.authority()
+// The snapshot's clocks are then moved on, and it meets three new keepers.
+func wakeSnapshotAfterRevocation(t *testing.T, wall, uptime time.Duration) (s *swarm, east station.Credentials) {
+	s = newSwarm(t, 3)
+	east = s.authority()
 	must(t, s.addOneAs(east))
 	snapshot, link, wentOn := s.origin, s.link, s.newHost("the origin that went on")
 	wentOn.cfg = snapshot.cfg
 	wentOn.cfg.Dir = s.stopAndCopyOrigin()
 	var frozen atomic.Bool
+	var wallAhead, uptimeAhead atomic.Int64
+	snapshot.cfg.ClockOffset = func() time.Duration { return time.Duration(wallAhead.Load()) }
+	snapshot.cfg.Uptime = func() time.Duration { return time.Duration(uptimeAhead.Load()) }
 	snapshot.wrap = func(c net.PacketConn) net.PacketConn { return severed{c, &frozen} }
 	snapshot.start()
 	t.Cleanup(snapshot.stop)
@@ -53,10 +58,54 @@ func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
 
 	s.origin, s.link = snapshot, link
 	s.await("the snapshot misses its keepers", func() bool { return snapshot.origin.Status().Keepers == 0 })
+	wallAhead.Store(int64(wall))
+	uptimeAhead.Store(int64(uptime))
 	frozen.Store(false)
 	s.addThreeKeepers()
 	s.awaitTakers(3)
-	knownbug.Open(t, "A snapshot that has the computer's memory undoes a later revocation while the keepers that know of it are off.", s.addsThoughRevoked(east))
+	return s, east
+}
+
+func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
+	for name, ahead := range map[string][2]time.Duration{"the clock is set": {time.Minute, 0}, "the computer has slept": {0, time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			s, east := wakeSnapshotAfterRevocation(t, ahead[0], ahead[1])
+			must(t, s.addsThoughRevoked(east))
+			if s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus {
+				t.Error("a mirror may sync")
+			}
+			s.vouch()
+			s.awaitSync()
+		})
+	}
+	t.Run("no clock shows it", func(t *testing.T) {
+		s, east := wakeSnapshotAfterRevocation(t, 0, 0)
+		knownbug.Open(t, "A snapshot that has the computer's memory, and whose clock has not been set since, undoes a later revocation while the keepers that know of it are off.", s.addsThoughRevoked(east))
+	})
+}
+
+func TestAfterAPauseTheKeepersLetStationsAddAndAnswerOnlyForAClockThatWasSet(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	var wall, uptime atomic.Int64
+	s.origin.stop()
+	s.origin.cfg.ClockOffset = func() time.Duration { return time.Duration(wall.Load()) }
+	s.origin.cfg.Uptime = func() time.Duration { return time.Duration(uptime.Load()) }
+	s.origin.start()
+	s.vouch()
+	s.awaitTakers(3)
+	wall.Add(int64(time.Minute))
+	s.await("the station adds a file", func() bool { return s.addOneAs(east) == nil })
+	s.awaitSync()
+
+	uptime.Add(int64(time.Minute))
+	s.await("the station adds a file", func() bool { return s.addOneAs(east) == nil })
+	s.await("the warning", func() bool { return s.origin.hasWarning("archive-unconfirmed") })
+	if s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus {
+		t.Error("a mirror may sync")
+	}
+	s.vouch()
+	s.awaitSync()
 }
 
 func TestASnapshotFromBeforeTheUpgradeUndoesNoRevocation(t *testing.T) {
@@ -78,7 +127,7 @@ func TestASnapshotFromBeforeTheUpgradeUndoesNoRevocation(t *testing.T) {
 	rollBackToEarlierRelease(s.origin, old)
 	restartAll(append(early, s.origin)...)
 	s.awaitTakers(3)
-	knownbug.Open(t, "A snapshot from before an upgrade from the first four releases undoes a later revocation among keepers that had been away for over a day by then.", s.addsThoughRevoked(east))
+	must(t, s.addsThoughRevoked(east))
 }
 
 // The clock stays ahead of the last checkpoint, so nothing shows that it was set back.
@@ -101,5 +150,5 @@ func TestAClockThatHidesPartOfABreakMakesNoLaterKeeperAWitness(t *testing.T) {
 	offset := time.Until(stopped.Add(seemingBreak))
 	s.origin.cfg.ClockOffset = func() time.Duration { return offset }
 	s.origin.start()
-	knownbug.Open(t, "An origin that moves back to a computer whose clock was set back by less than the time in between believes keepers that were off for the part that the clock hides.", s.syncsWithoutLaterFile(patience))
+	must(t, s.syncsWithoutLaterFile(100*tick))
 }

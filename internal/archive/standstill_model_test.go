@@ -118,7 +118,7 @@ func newRoomModel(t *testing.T, seed uint64) *roomModel {
 	cfg.Fresh, cfg.Link = true, invite.Link{Key: cfg.Key.Public().(ed25519.PublicKey), Origins: []invite.Address{invite.AddressOf(cfg.Socket.(memorySocket).line.Addr)}}
 	m.key, m.link = cfg.Key, cfg.Link
 	feed := registrar.NewFeed()
-	feed.BootNote = noBootNote{}
+	feed.BootNote, feed.AwakeNote, feed.Uptime = noBootNote{}, noBootNote{}, func() time.Duration { return 0 }
 	t.Cleanup(func() { feed.Close() })
 	origin, err := registrar.Open(t.Context(), cfg, feed, func(registrar.Archived) {})
 	must(t, err)

@@ -17,7 +17,6 @@ import (
 	"umbra/internal/archive/edition"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 // restoreAmongKeepersThatMissedAFile archives "later" on three new keepers, and starts a restored origin with only the three before them.
@@ -92,6 +91,7 @@ func TestAKeeperThatStayedOnSparesARestoredOriginTheVouching(t *testing.T) {
 	s.origin.keepComputerOn()
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
 	s.origin.wipe()
+	s.origin.countBreaksAsBrief()
 	for _, h := range s.keepers[2:] {
 		h.stop()
 		time.Sleep(2 * tick)
@@ -152,6 +152,9 @@ func (h *host) keepComputerOn() {
 	h.swarm.await("the origin takes the operator's word", func() bool { return h.origin.Vouch() == nil })
 }
 
+// countBreaksAsBrief makes the next starts come soon enough on a busy computer too.
+func (h *host) countBreaksAsBrief() { h.cfg.BriefBreak = patience }
+
 // restartAll leaves nobody who has been up all the time.
 func restartAll(hosts ...*host) {
 	for _, h := range hosts {
@@ -167,12 +170,14 @@ func TestAnOriginWhoseComputerStayedOnNeedsNoVouching(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.keepComputerOn()
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.countBreaksAsBrief()
 	restartAll(s.keepers[0], s.origin)
 	s.awaitSync()
 
 	backup := s.addBackup()
 	s.awaitReadings(backup)
 	backup.keepComputerOn()
+	backup.countBreaksAsBrief()
 	restartAll(append(s.keepers, s.origin, backup)...)
 	s.awaitSync()
 }
@@ -383,7 +388,7 @@ func TestAnOriginThatMovesBackBelievesNoKeepersThatWereCutOff(t *testing.T) {
 	s.archiveLaterElsewhere()
 	mend()
 	s.origin.start()
-	knownbug.Open(t, "An origin that moves back within a day to a computer which has stayed on believes keepers that were on, but cut off, all the time in between.", s.syncsWithoutLaterFile(patience))
+	must(t, s.syncsWithoutLaterFile(100*tick))
 }
 
 func TestAClockThatWasSetBackMakesNoLaterKeeperAWitness(t *testing.T) {
@@ -415,11 +420,7 @@ func TestAnOldSnapshotFromBeforeTheUpgradeConfirmsNoList(t *testing.T) {
 			must(t, os.Remove(filepath.Join(s.origin.cfg.Dir, archive.Folder, "noted")))
 			s.origin.cfg.ClockOffset = func() time.Duration { return age }
 			restartAll(append(early, s.origin)...)
-			if age == 0 {
-				knownbug.Open(t, "An origin that starts from a snapshot from before an upgrade from the first four releases believes keepers that were off all the time in between.", s.syncsWithoutLaterFile(patience))
-			} else {
-				must(t, s.syncsWithoutLaterFile(40*tick))
-			}
+			must(t, s.syncsWithoutLaterFile(100*tick))
 		})
 	}
 }

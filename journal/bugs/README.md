@@ -631,3 +631,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A copy's doubt outlived an origin that had settled it](doubt-outlived-the-origin.md)
 - [A viewer played a second twice after it had waited in vain for an origin's time](second-twice-after-waiting-for-the-time.md)
 - [A viewer said "live" while its small picture's next second waited behind a gap](small-second-waits-behind-a-gap.md)
+- [An origin believed keepers that had missed a run on another computer](keepers-answered-for-a-long-break.md)
+- [A backup with no keepers was never ready if it met the other origin late](late-backup-never-ready.md)
+- [The console counted a keeper twice after it had lost its disk](keeper-counted-under-two-keys.md)

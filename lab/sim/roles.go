@@ -121,7 +121,8 @@ func (a *archivist) applyPledge() {
 // director the newest archive link.
 func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
-	feed.BootNote = &a.process.disk.bootNote
+	feed.BootNote, feed.AwakeNote = &a.process.disk.bootNote, &a.process.disk.awakeNote
+	feed.Uptime = func() time.Duration { return 0 } // the node's own clock shows a pause
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
 	a.offAir, feed.DecisionsKnownUntil = feed.OffAir, a.process.origin.Full.DecisionsKnownUntil
 	for _, off := range a.process.recalled {

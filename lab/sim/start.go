@@ -30,6 +30,7 @@ type disk struct {
 	quota     int64 // a keeper's pledge, in bytes
 	retiring  bool
 	bootNote  bootNote
+	awakeNote bootNote
 	archive   *fakedisk.FS // nil until a keeper or the origin has started on it
 }
 

@@ -47,10 +47,12 @@ func (r *Registrar) Vouch() {
 // takeAsWhole ends every doubt about what the disk may have lacked.
 func (r *Registrar) takeAsWhole() {
 	r.takenAsWhole.Store(true)
+	r.endPause(r.pendingPause())
 	r.endDiskCheck()
 	r.endRecovery()
 	r.resetMemory(r.wholeCatalogue(), catalogue.Nanos(r.Env.Wall()))
 	r.unwatched.Store(false)
+	r.noteAwake()
 	r.releaseEarlierGrants()
 	r.recallUnwritten(true)
 	r.checkpointer.vouch(r.othersEntries())
@@ -115,8 +117,11 @@ func (r *Registrar) VouchNotClosed() {
 
 // awaitOpen returns once the origin would know if the archive had been closed, and no earlier folder would take this run for a brief break.
 func (r *Registrar) awaitOpen(ctx context.Context) error {
+	if err := r.awaitKeepers(ctx, errPaused, func() (bool, error) { return r.pendingPause() == nil, nil }); err != nil {
+		return err
+	}
 	return r.awaitKeepers(ctx, errClosingUnknown, func() (bool, error) {
-		tooSoon := !r.stayedOn && (r.takenAsWhole.Load() || r.notClosed.Load()) && r.Now() < briefBreakTicks*r.Tick
+		tooSoon := !r.stayedOn && (r.takenAsWhole.Load() || r.notClosed.Load()) && r.Now() < r.breaks.brief
 		return !r.mayLackClosing() && !tooSoon, nil
 	})
 }
@@ -142,7 +147,7 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 func (r *Registrar) DiskUnconfirmed() bool {
 	totals := r.Catalogue.Totals()
 	unwitnessed := (r.grantsHeld.Load() || r.Unwatched()) && totals.Items > totals.Chunks // with no file there is nothing to mirror
-	return (r.Recovering() || unwitnessed || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
+	return (r.Recovering() || unwitnessed || r.pendingPause() != nil || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
 // Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.

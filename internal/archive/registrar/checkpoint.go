@@ -22,7 +22,7 @@ import (
 type checkpointer struct {
 	node       *membership.Node
 	recovering *atomic.Bool
-	unwatched  *atomic.Bool
+	unwatched  func() bool
 	// knownUntil is the end of what the disk knew of at the start, in Unix nanoseconds.
 	knownUntil   int64
 	unknownAfter func() int64
@@ -47,7 +47,7 @@ const never = time.Duration(math.MinInt64 / 2)
 const beforeAll = 1
 
 // newCheckpointer signs nothing until begin.
-func newCheckpointer(node *membership.Node, recovering, unwatched *atomic.Bool, paired bool) *checkpointer {
+func newCheckpointer(node *membership.Node, recovering *atomic.Bool, unwatched func() bool, paired bool) *checkpointer {
 	c := &checkpointer{node: node, recovering: recovering, unwatched: unwatched, began: node.Now(), covered: never, met: never}
 	c.latest = catalogue.Checkpoint{
 		Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{},
@@ -213,9 +213,10 @@ func (c *checkpointer) publish() {
 	// One that has lost its disk has also forgotten whether the link's other addresses are its own.
 	unsure := c.recovering.Load() && len(c.node.Network.Origins()) > 1
 	unknownAfter, note, last := c.unknownAfter(), c.note(), archived.LastHeads(c.node.Checkpoints.All())
+	unwatched := c.unwatched()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.latest.UnknownAfter, c.latest.Unwatched, c.latest.Note = unknownAfter, c.unwatched.Load(), note
+	c.latest.UnknownAfter, c.latest.Unwatched, c.latest.Note = unknownAfter, unwatched, note
 	if last != nil { // another run has closed the archive
 		c.latest.Heads, c.latest.Closed = c.latest.Heads.Furthest(last), true
 	}

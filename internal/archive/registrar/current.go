@@ -15,7 +15,7 @@ func (r *Registrar) isCurrent() bool { return r.knowsEarlierRuns() && !r.checkpo
 // knowsEarlierRuns reports whether the catalogue has all that was archived before this start. A disk that knew no keeper
 // has nobody to ask whether it is a snapshot, so its lists wait for the operator, as its earlier grants do.
 func (r *Registrar) knowsEarlierRuns() bool {
-	return !r.mayHaveOldDisk() && !r.grantsHeld.Load() && !r.unwatched.Load() && r.unknownAfter() == 0 && !r.Catalogue.LostEntries() && !r.lacksUnwritten()
+	return !r.mayHaveOldDisk() && !r.grantsHeld.Load() && !r.isUnwatched() && r.unknownAfter() == 0 && !r.Catalogue.LostEntries() && !r.lacksUnwritten()
 }
 
 // RestartedWithoutKeepers reports whether the origin waits for its operator's word, because no keeper can give it.

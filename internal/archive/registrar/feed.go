@@ -29,8 +29,11 @@ const (
 type Feed struct {
 	stations *[]string // as NoteStations found them
 
-	// BootNote must be set before Open.
-	BootNote BootNote
+	// The two notes must be set before Open, and so must Uptime, which is the computer's.
+	BootNote, AwakeNote BootNote
+	Uptime              func() time.Duration
+	// BriefBreak, if set before Open, replaces briefBreakTicks.
+	BriefBreak time.Duration
 	// Broadcast, set before Open, tells this broadcast's waiting chunks from those of another.
 	Broadcast identity.Key
 	// Folder tells the data folder from its copies on the same computer.

@@ -56,7 +56,6 @@ func (r *Registrar) recall(note BootNote, folder string) {
 	hasRun := r.lastCheckpoint() != 0 || len(r.Catalogue.Heads()) > 0 // the first release signed no checkpoints
 	// A note of another folder is from a trial of the upgrade on a copy. One of this folder shows a rollback to before the upgrade.
 	upgraded := first && hasRun && (err != nil || found.Folder != folder)
-	r.upgraded.Store(upgraded)
 	if r.Fresh || upgraded || err != nil {
 		found = remembered{Heads: r.Catalogue.Heads(), Whole: (r.Fresh || first) && !r.lostDisk}
 	}
@@ -101,7 +100,6 @@ func (r *Registrar) forgetWholeAfterOtherRun() (found bool) {
 	if found {
 		m.earlier.Whole, m.now.Whole = false, false
 		r.storeMemory(m.now)
-		r.upgraded.Store(false)
 		r.unwatched.Store(true)
 	}
 	return found

@@ -233,10 +233,12 @@ func (r *Registrar) readPartner(ctx context.Context) {
 
 // takePartnersWord lets the other origin confirm this one's disk. It may have been cut off when a station was revoked,
 // so it counts like one earlier keeper. It does not count at all while its own disk is in question,
-// or if neither origin knew three hosts that could name the keepers of a run which this disk has forgotten.
+// or if neither origin knew three hosts that could name the keepers of a run which this disk has forgotten. That last doubt
+// protects nothing while this origin stands by for one that has none, since the other admits those stations itself.
 func (r *Registrar) takePartnersWord(report rpc.Report, assurance rpc.Assurance) {
 	r.parted.informed.Store(true)
-	nobodyToAsk := (r.diskCheck.knewTooFew() || r.grantsHeld.Load()) && !assurance.KnewKeepers && !r.hasAllNoted()
+	follows := r.Mux.Standby.Load() && r.isSure(report.Run)
+	nobodyToAsk := (r.diskCheck.knewTooFew() || r.grantsHeld.Load()) && !assurance.KnewKeepers && !r.hasAllNoted() && !follows
 	if !report.Unchecked && !nobodyToAsk && !(r.diskCheck.isPending() && areQuorum(r.unheardSinceDisk())) {
 		r.endDiskCheck()
 		r.releaseEarlierGrants()

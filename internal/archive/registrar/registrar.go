@@ -63,7 +63,7 @@ type Registrar struct {
 
 	checkpointer     *checkpointer
 	lostDisk         bool // at the start
-	stayedOn         bool // its BootNote was whole at the start
+	stayedOn         bool // its BootNote was whole at the start, and the break was brief
 	beganAsBackup    bool
 	lossWatched      atomic.Bool // a peer has been on ever since the last checkpoint of a run that the disk lacks
 	recovering       atomic.Bool // from that
@@ -73,7 +73,7 @@ type Registrar struct {
 	takenAsWhole     atomic.Bool // on the operator's word, at either origin
 	notClosed        atomic.Bool // see VouchNotClosed
 	notClosedEarlier bool        // the disk had notClosedFile at the start
-	upgraded         atomic.Bool // the folder comes straight from an earlier release
+	breaks           breaks
 	memory           memory
 	unwritten        unwritten
 	duty             duty
@@ -131,9 +131,10 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		r.Log.Warn("it is unknown which senders and stations had not finished before this start", "err", err)
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
-	r.checkpointer = newCheckpointer(node, &r.recovering, &r.unwatched, r.partner.earlier)
+	r.checkpointer = newCheckpointer(node, &r.recovering, r.isUnwatched, r.partner.earlier)
+	r.measureBreak(feed)
 	r.recall(feed.BootNote, feed.Folder)
-	r.stayedOn, r.beganAsBackup = r.hasOwnHistory(), cfg.Standby
+	r.stayedOn, r.beganAsBackup = r.hasOwnHistory() && r.breakWasBrief(), cfg.Standby
 	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
@@ -166,7 +167,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := rpc.NewConnectionRate(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.keepDebts, r.seekForgottenDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.finishInterrupted, r.secureEndedRuns)...)
+		r.followPartner, r.keepDebts, r.seekForgottenDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.stayAwake, r.watchForPauses, r.finishInterrupted, r.secureEndedRuns)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,7 @@ type calledKeeper struct {
 	answered bool          // ever
 	calling  bool          // now
 	last     time.Duration // when the latest call began
+	first    time.Duration // when the first call that it answered began
 	heard    time.Duration // when the latest call that it answered began
 	due      time.Duration // for an answer; zero if none is owed
 }
@@ -127,6 +129,9 @@ func (c *rollCall) ended(to rpc.Contact, answered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if state := c.called[to]; state != nil {
+		if answered && !state.answered {
+			state.first = state.last
+		}
 		if state.calling = false; answered {
 			state.answered, state.heard, state.due = true, state.last, 0
 		}
@@ -154,13 +159,45 @@ func (c *rollCall) result(now time.Duration, present []*placement.Keeper) map[rp
 // KeepersUp counts the present keepers that are not silent.
 func (r *Registrar) KeepersUp() int {
 	present, _ := r.View(nil)
-	count := len(present)
-	for _, answering := range r.rollCall.result(r.Now(), present) {
-		if !answering {
-			count--
+	return r.rollCall.count(r.Now(), present)
+}
+
+func (c *rollCall) count(now time.Duration, present []*placement.Keeper) (count int) {
+	answers, groups := c.result(now, present), map[netip.Addr][][]*placement.Keeper{}
+	for _, k := range present {
+		if answering, called := answers[rpc.To(k)]; called && !answering {
+			continue
+		}
+		near := groups[k.Addr.Addr()]
+		if i := slices.IndexFunc(near, func(rivals []*placement.Keeper) bool { return placement.Rival(k, rivals[0]) }); i >= 0 {
+			near[i] = append(near[i], k)
+		} else {
+			groups[k.Addr.Addr()] = append(near, []*placement.Keeper{k})
+		}
+	}
+	for _, near := range groups {
+		for _, rivals := range near {
+			count += c.countRivals(rivals)
 		}
 	}
 	return count
+}
+
+// countRivals counts keepers that may be one, which has lost its disk and so has another key. Only those that answered in the same span of time are apart.
+func (c *rollCall) countRivals(rivals []*placement.Keeper) (most int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range rivals {
+		together := 1
+		for _, other := range rivals {
+			one, two := c.called[rpc.To(k)], c.called[rpc.To(other)]
+			if other != k && one != nil && two != nil && one.answered && two.answered && two.first <= one.first && one.first <= two.heard {
+				together++
+			}
+		}
+		most = max(most, together)
+	}
+	return most
 }
 
 func (c *rollCall) setNeed(need map[rpc.Contact]int) {

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -83,5 +84,35 @@ func TestLateGossipDoesNotBringBackAKeeperThatHasGone(t *testing.T) {
 			t.Errorf("after %d s, the keeper that has gone counts: %v, the new one: %v, and the running one: %v", waited, counts(gone), counts(fresh), counts(running))
 		}
 		second(keepers)
+	}
+}
+
+func TestAKeeperThatHasLostItsDiskIsNeverCountedTwice(t *testing.T) {
+	for name, lost := range map[string]bool{"a new key": true, "a second keeper on the computer": false} {
+		roll, keepers, now := new(rollCall), someKeepers(4), time.Duration(0)
+		for i, k := range keepers {
+			k.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), 7400)
+		}
+		old, next := keepers[2], keepers[3]
+		next.Addr, next.Machine, next.Silence = netip.AddrPortFrom(old.Addr.Addr(), old.Addr.Port()+1), old.Machine, 0
+		for second := range 20 {
+			present, want := keepers[:3], 3
+			if second >= 10 {
+				present = keepers
+			}
+			before := roll.count(now, present)
+			now += callEvery
+			for _, to := range roll.next(now, present) {
+				if !lost || second < 10 || to != rpc.To(old) {
+					roll.ended(to, true)
+				}
+			}
+			if !lost && second >= 10 {
+				want = 4
+			}
+			if after := roll.count(now, present); before < 3 || before > want || after != want {
+				t.Errorf("%s: in second %d the count was %d and then %d", name, second, before, after)
+			}
+		}
 	}
 }

@@ -14,14 +14,11 @@ import (
 // A run that the disk has forgotten may have archived files on new keepers, while all the earlier ones were off or cut off. No number of
 // those can rule that out. So after any start the origin confirms no list and publishes nothing, until it has one of these:
 //
-//   - Its BootNote, which rules out such a run on this computer, and a peer that has been up ever since, for a run on another one.
+//   - Its BootNote, which rules out such a run on this computer, and a break that was too brief for a run on another one.
 //   - The word of the other origin, if that has no such doubt.
 //   - The operator's word.
 //
 // It archives and serves meanwhile.
-
-// A run that goes on the operator's word alone takes no file in its first briefBreakTicks. So no such file fits into a shorter break.
-const briefBreakTicks = 10
 
 // Unwatched reports whether the origin has heard its earlier keepers, and nothing answers for the time before its start.
 func (r *Registrar) Unwatched() bool {
@@ -29,30 +26,28 @@ func (r *Registrar) Unwatched() bool {
 }
 
 // mayLackRevocation reports whether the earlier keepers' word is not enough for the stations either.
-// An upgrade is taken at its word, since an earlier release's station files must go on working.
 func (r *Registrar) mayLackRevocation() bool {
-	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak() && !r.upgraded.Load()
+	return r.lacksRemembered() || r.unwatched.Load() && r.hadLongBreak()
 }
 
-// beginsUnwatched is false if the BootNote is whole, and either the break was brief, or no keeper can have stayed on:
-// there were too few, or all programs restart for an upgrade.
+// beginsUnwatched is false if the BootNote is whole and the break was brief.
 func (r *Registrar) beginsUnwatched() bool {
-	last, dated := r.lastWatched()
-	brief := dated && r.Now()-last < briefBreakTicks*r.Tick
-	needsNoPeer := r.missedNothing() && (brief || r.upgraded.Load() || !areQuorum(r.lastHeard()))
 	neverRan := r.missedNothing() && len(r.Checkpoints.All()) == 0 && len(r.Catalogue.Heads()) == 0 // the first start failed
-	return !r.Fresh && !neverRan && (!needsNoPeer || r.hadLongBreak())
+	return !r.Fresh && !neverRan && (!r.missedNothing() || !r.breakWasBrief() || r.hadLongBreak())
 }
 
 // AfterBoot reports whether no keeper can end the origin's doubt, because its computer has restarted or is another one.
 func (r *Registrar) AfterBoot() bool { return r.Unwatched() && !r.hasAllNoted() }
+
+// AfterBreak reports whether no keeper can end the origin's doubt, because it was stopped or frozen for too long.
+func (r *Registrar) AfterBreak() bool { return r.Unwatched() && !r.breakWasBrief() }
 
 // AfterLongBreak reports whether only the operator can end the origin's doubt, or the other origin if that has none.
 func (r *Registrar) AfterLongBreak() bool { return r.Unwatched() && r.hadLongBreak() }
 
 // needsOperator reports whether it is no use to wait for the origin's doubt to end.
 func (r *Registrar) needsOperator() bool {
-	return r.Unwatched() && !r.memory.atStart().Whole && !r.checkpointer.isPaired()
+	return r.Unwatched() && !(r.memory.atStart().Whole && r.breakWasBrief()) && !r.checkpointer.isPaired()
 }
 
 // hadLongBreak reports whether no known run accounts for some stretch of over MinMemory since an origin was last sure.
@@ -91,7 +86,7 @@ func (r *Registrar) settleDoubts(ctx context.Context) {
 func (r *Registrar) seekWatcher(ctx context.Context) {
 	for tries := 0; r.unwatched.Load() && ctx.Err() == nil; {
 		switch {
-		case r.recovering.Load() || r.lacksRemembered() || r.hadLongBreak():
+		case r.recovering.Load() || r.pendingPause() != nil || r.lacksRemembered() || r.hadLongBreak():
 			task.Sleep(ctx, r.Tick/30)
 		case r.originsHaveAll() || r.readWatcher(ctx):
 			r.unwatched.Store(false)
@@ -106,22 +101,27 @@ func (r *Registrar) seekWatcher(ctx context.Context) {
 	}
 }
 
-// originsHaveAll reports whether each of two origins has its own history, and this one has read the other.
+// originsHaveAll reports whether each of two origins has its own history, and this one has read the other. One of them must also answer for the break.
 func (r *Registrar) originsHaveAll() bool {
 	_, report, inTouch := r.other()
-	return r.hasOwnHistory() && inTouch && report.HasOwnHistory && r.standing().Read == report.Run
+	return r.hasOwnHistory() && inTouch && report.HasOwnHistory && r.standing().Read == report.Run && (r.breakWasBrief() || r.isSure(report.Run))
+}
+
+// isSure reports whether a run's latest checkpoint has no such doubt.
+func (r *Registrar) isSure(run catalogue.RunID) bool {
+	return slices.ContainsFunc(r.Checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Run == run && !c.Unwatched })
 }
 
 // readWatcher reports whether it has read a peer that would have heard of any new keeper, and then enough of the keepers.
 func (r *Registrar) readWatcher(ctx context.Context) bool {
 	at, report, inTouch := r.other()
 	partnerRead := inTouch && r.standing().Read == report.Run
-	partnerSure := partnerRead && slices.ContainsFunc(r.Checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Run == report.Run && !c.Unwatched })
+	partnerSure := partnerRead && r.isSure(report.Run)
 	if partnerSure && report.Sole {
 		return true // this origin is its first backup, and has forgotten nothing
 	}
-	if !partnerSure && !r.hasAllNoted() {
-		return false // any peer may have been cut off while this computer ran on
+	if !partnerSure && !(r.hasAllNoted() && r.breakWasBrief()) {
+		return false // any keeper may have been cut off while the origin ran on, here or elsewhere
 	}
 	last, dated := r.lastWatched()
 	if !partnerSure && !dated {
