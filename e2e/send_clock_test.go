@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -84,4 +86,35 @@ func TestAReserveGetsItsAnswerThoughItsTelescopeIsCutToOnALaterClock(t *testing.
 	cutTo(1, "west")
 	line.down.Store(false)
 	eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
+}
+
+// A tape without its note is one that has met no origin, and whose start of the computer is unknown.
+func TestTheArchiveSaysThatARecordingsClockWasNeverCompared(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	for range 3 {
+		startKeeper(t, origin.Link)
+	}
+	line, folder := newDroppingLine(t, origin), t.TempDir()
+	line.down.Store(true)
+	send := func(rtmp string) *node {
+		return startNode(t, umbra(t, "send", line.link, "--key", origin.RTMPURL, "--json", "--data", folder, "--rtmp", rtmp))
+	}
+	site := send(anyPort)
+	start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 0, 3)+" -c copy -f flv "+site.RTMPURL)).wait()
+	eventually(t, "the sender to have the clip", func() bool { return senderStatus(site.process).Seconds >= 3 })
+	site.kill()
+	notes, _ := filepath.Glob(filepath.Join(folder, "tapes", "*", "note"))
+	for _, note := range notes {
+		must(t, os.Remove(note))
+	}
+	line.down.Store(false)
+	send("off").wait()
+
+	for _, flags := range [][]string{nil, {"--order", "time"}} {
+		said, err := umbra(t, append([]string{"archive", "export", origin.Link, "--json", "--out", filepath.Join(t.TempDir(), "show.mp4")}, flags...)...).CombinedOutput()
+		if doubts := flags == nil; (err != nil) != doubts || strings.Contains(string(said), `"date-unknown"`) != doubts {
+			t.Errorf("with %q, export ends with %v: %s", flags, err, said)
+		}
+	}
 }

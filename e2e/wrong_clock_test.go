@@ -89,6 +89,10 @@ func TestMarkersStayWithTheirSecondsIfTheClockIsSetAfterTheShow(t *testing.T) {
 	ahead.Store(0)
 	time.Sleep(3 * time.Second) // the origin reads its clock once a second
 	eventually(t, "the marker to be beside the show", func() bool { return origin.listsFirstChunk("--at", "C2", "--within", "5m") })
+	eventually(t, "ls to say that the dates are unsure", func() bool {
+		said, _ := umbra(t, "archive", "ls", origin.Link, "--stream", "--from", time.Now().Add(-30*time.Minute).UTC().Format(time.RFC3339)).CombinedOutput()
+		return bytes.Contains(said, []byte("may pick the wrong seconds"))
+	})
 }
 
 func TestSegmentNumbersRiseAcrossARestoreWithTheClockSetBack(t *testing.T) {

@@ -159,7 +159,11 @@ The checker excuses a decision only if its disk was lost before the other origin
 
 ## What a silent partner leaves open
 
-An origin cannot tell a partner that is switched off from one that is cut off. These changes were weighed, and not built.
+An origin cannot tell a partner that is switched off from one that is cut off.
+Take two runs that are the same up to a split. In one the first origin then dies, and in the other its operator ends the show. The backup's side gets the very same packets in both, and so does a viewer who joins it.
+A takeover demands that they play in the first, so they play in the second too, for as long as the split lasts. Only the replay can be put right afterwards.
+
+These changes were weighed, and not built.
 
 | Change | Why not |
 | --- | --- |

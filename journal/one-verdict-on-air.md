@@ -17,6 +17,8 @@ It answers on air, off air, or that the second only seems so. Every comparison o
 | Readers | The date on each stretch's clock | They go by the date, name the chunk, and `export` exits with 1. | Two separate passes for sure and unsure chunks |
 | The origin's spool and viewers | One date | | |
 
+The origin's account of what a sender owes asks it too, for the second's first instant.
+
 Two answers changed. The slicer now judges an arrival by the other origin's ends too. A second whose clock was never compared is now unsure even if its date is off air, so its sender offers `--accept`.
 
 ## What stays apart

@@ -13,6 +13,7 @@ var noteTexts = map[chain.Kind]string{
 	chain.Fork:        "two origins had different pictures at once. The file has these, and the other origin's",
 	chain.Repeat:      "their pictures may come twice. A recording was played again, or one origin's clock or feed was far behind the other's",
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
+	chain.Undated:     "their dates are from a sender's clock that was never compared with an origin's, so they may be in the wrong place. If that clock was right, add --order time",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
 	chain.Late:        "not seen live: their sender brought them later. The file has them in their place",
@@ -65,10 +66,12 @@ func parseOrder(text string) (order chain.Order, chosen bool, err error) {
 func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error) {
 	for _, n := range notes {
 		switch {
-		case n.Kind == chain.Unordered && orderChosen:
+		case (n.Kind == chain.Unordered || n.Kind == chain.Undated) && orderChosen:
 			continue
 		case n.Kind == chain.Unordered:
 			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
+		case n.Kind == chain.Undated:
+			doubt = errors.New("the file was written, but the true time of some of its seconds is unknown")
 		case n.Kind == chain.MaybeOffAir:
 			doubt = errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it")
 		case n.Kind == chain.Repeat:

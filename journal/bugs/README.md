@@ -66,6 +66,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [What a few viewers saw in a split left the replay](small-side-left-the-replay.md)
 - [Sound that no picture carried was lost](sound-with-no-picture-was-lost.md)
 - [A sender that started without its card settled the debt of that card's seconds](start-without-card-settled-its-debt.md)
+- [A recording on a sender's unchecked clock was placed with no word of doubt](unchecked-dates-passed-as-true.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)

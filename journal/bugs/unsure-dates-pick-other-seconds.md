@@ -14,4 +14,6 @@
 
 **Cost.** The note also comes after a true pause.
 
-**What remains.** The dates themselves stay wrong (TestACorrectionReachesPastAnEncodersRestartThatNoPeerHasWitnessed). The Archive page says nothing, and no reader learns of a step after the last chunk.
+**A step after the last chunk.** No chunk carries that, so readers used to say nothing. The origin that acts now logs each setting as a decision of the kind `clock-set`, and readers give the same caveat (TestMarkersStayWithTheirSecondsIfTheClockIsSetAfterTheShow). The dates stay, so that the markers stay with their seconds.
+
+**What remains.** The dates themselves stay wrong (TestACorrectionReachesPastAnEncodersRestartThatNoPeerHasWitnessed), and no program can mend that. A machine that was paused for an hour, and one whose clock was an hour slow, give the origin the same readings of every clock and socket once the source and all connections have broken. The right dates differ, so any choice is wrong for one of them. The Archive page does not repeat the caveat.

@@ -63,7 +63,7 @@ func (a Archive) AddLate(s sent.Second, data []byte) error {
 		if j.fate(s) == sent.Wanted {
 			j = j.onClockOf(s)
 			start := j.start(s)
-			start.Keyframe = keyframe
+			start.Keyframe, start.Undated = keyframe, s.Undated
 			if s.Delay == sent.AtSource {
 				start.Made, start.Lead = j.offAir.DateOnAir(start.Made, start.Made.Add(s.Late)), 0
 			}

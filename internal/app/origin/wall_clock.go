@@ -18,7 +18,14 @@ func (o *origin) followWallClock(_ context.Context, s peer.Status) {
 	var wall, holdsFrom unit.Instant
 	o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		wall = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
+		clock, off := node.ClockRun(), wall.Sub(node.Date(now))
 		waiting, ahead = node.FollowWallClock(now, wall), wall.Sub(now)
+		if waiting == 0 && node.ClockRun() == clock {
+			off = 0 // the two agree, or this computer's may be the wrong one
+		}
+		if node.Acting() != nil {
+			node.Decide(node.Decisions().NextClockSet(node.Date(now), clock, off)...)
+		}
 		holdsFrom = node.WallClockHoldsFrom()
 	})
 	trusted := waiting != 0 || wall.Sub(s.OriginNow).Abs() < time.Second // otherwise this computer's clock may be the wrong one

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
+	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/base/unit"
@@ -69,12 +70,21 @@ func (r *Records) OffAir() (offair.Stretches, []offair.Report) {
 	if final != nil {
 		settings = final
 	}
+	set := decisionsIn(settings)
+	return set.OffAir(), set.ReportsOf(set.OffAir())
+}
+
+// ClockSettings is that of decision.Set.
+func (r *Records) ClockSettings() map[uint64]time.Duration {
+	return decisionsIn(r.Settings()).ClockSettings()
+}
+
+func decisionsIn(settings []Setting) decision.Set {
 	var decided []decision.Decision
 	for _, s := range settings {
 		decided = append(decided, s.Decided())
 	}
-	set := decision.WholeLog(decided)
-	return set.OffAir(), set.ReportsOf(set.OffAir())
+	return decision.WholeLog(decided)
 }
 
 // FinalSettings returns the records that fix OffAir for good, which must be signed in their order. It returns none if the catalogue has them.

@@ -35,47 +35,64 @@ func chunksAmong(items []catalogue.Item) []catalogue.Item {
 }
 
 // correctDates applies those corrections to the chunks among items that are in order. It returns the dates that remain unsure.
-func correctDates(items []catalogue.Item) (unsure UnsureDates) {
+// settings is as decision.Set.ClockSettings gives it.
+func correctDates(items []catalogue.Item, settings map[uint64]time.Duration) (unsure UnsureDates) {
 	chunks := chunksAmong(items)
 	clocks := chain.ClocksOf(chunks)
 	for i, it := range chunks {
 		if date := int64(clocks.Date(it.Place())); date != it.Time {
 			chunks[i] = it.Redated(date)
 		}
-		if others := clocks.OtherDates(it.Place()); others != nil {
-			unsure = append(unsure, unsureDate{it.Seq, unit.Instant(chunks[i].Time), others})
+		at, listed := it.Place(), unit.Instant(chunks[i].Time)
+		others := clocks.OtherDates(at)
+		if ahead := settings[at.Clock()]; ahead != 0 && listed == at.Time && others == nil { // no chunk has carried that setting
+			others = append(others, at.Time.Add(ahead))
+		}
+		if undated := chain.RecordOf(at.Link).Undated; others != nil || undated {
+			unsure = append(unsure, unsureDate{it.Seq, listed, others, undated})
 		}
 	}
 	return unsure
 }
 
-// UnsureDates are those of chunks from before the origin's clock was set forward, which it may have been
-// because it was wrong or because its virtual machine had been paused.
+// UnsureDates are those of chunks from before the origin's clock was set, which it may have been because it was wrong
+// or because its virtual machine had been paused. So are those from a sender's clock that was never compared.
 type UnsureDates []unsureDate
 
 type unsureDate struct {
 	seq    uint64
 	listed unit.Instant
 	others []unit.Instant
+	// undated says that any date may be the true one.
+	undated bool
 }
 
 // Caveat tells the user which chunks may be on the wrong side of a span's ends, or is empty if none may be.
 // The ends are Unix nanoseconds, and zero leaves one open.
 func (u UnsureDates) Caveat(from, to int64) string {
 	inSpan := func(date unit.Instant) bool { return int64(date) >= from && (to == 0 || int64(date) <= to) }
-	var seqs []uint64
+	var seqs, undated []uint64
 	var most time.Duration
 	for _, d := range u {
+		if d.undated && (from != 0 || to != 0) {
+			undated = append(undated, d.seq)
+		}
 		for _, other := range d.others {
 			if inSpan(other) != inSpan(d.listed) {
 				seqs, most = append(seqs, d.seq), max(most, other.Sub(d.listed).Abs())
 			}
 		}
 	}
-	if seqs == nil {
+	var reasons string
+	if seqs != nil {
+		reasons = fmt.Sprintf("The origin's clock was set after chunks %d to %d, so their dates are up to %v off unless its virtual machine had been paused. ",
+			slices.Min(seqs), slices.Max(seqs), most.Round(time.Second))
+	}
+	if undated != nil {
+		reasons += fmt.Sprintf("Chunks %d to %d were dated by a sender's clock that was never compared with an origin's. ", slices.Min(undated), slices.Max(undated))
+	}
+	if reasons == "" {
 		return ""
 	}
-	return fmt.Sprintf("These times may pick the wrong seconds of the show. The origin's clock was set forward after chunks %d to %d, "+
-		"so their dates are up to %v off unless its virtual machine had been paused. To be sure, export by the chunks' numbers.",
-		slices.Min(seqs), slices.Max(seqs), most.Round(time.Second))
+	return "These times may pick the wrong seconds of the show. " + reasons + "To be sure, export by the chunks' numbers."
 }

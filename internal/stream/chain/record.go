@@ -34,6 +34,8 @@ type Record struct {
 	KnownEnd unit.Instant
 	// Tape is zero unless the chunk is from a sender.
 	Tape Tape
+	// Undated says that its date is from that sender's clock, which was never compared with the broadcast's.
+	Undated bool
 }
 
 // Meeting says that the clock of another run is so far ahead.
@@ -58,6 +60,7 @@ const (
 	tagCorrectedFrom
 	tagKnownEnd
 	tagTape
+	tagUndated
 )
 
 // Link returns the record as a chunk carries it.
@@ -83,6 +86,9 @@ func (r Record) Link() chunk.Link {
 	if r.Tape.ID != 0 {
 		add(tagTape, r.Tape.bytes())
 	}
+	if r.Undated {
+		add(tagUndated, nil)
+	}
 	return chunk.Link(link)
 }
 
@@ -98,6 +104,8 @@ func RecordOf(link chunk.Link) (r Record) {
 			r.Met = append(r.Met, Meeting{binary.BigEndian.Uint64(value), milliseconds(value[8:])})
 		case tag == tagTape && len(value) == tapeBytes:
 			r.Tape = tapeOf(value)
+		case tag == tagUndated:
+			r.Undated = true
 		case tag == tagLate:
 			r.Late = true
 		case tag == tagCorrection:

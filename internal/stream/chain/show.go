@@ -16,6 +16,8 @@ const (
 	Repeat Kind = "possible-repeat"
 	// Unordered is for chunks that are dated before some with lower numbers, where no record says which came first.
 	Unordered Kind = "order-unknown"
+	// Undated is for a sender's seconds whose dates are from a clock that was never compared with the broadcast's. They are placed by those dates.
+	Undated Kind = "date-unknown"
 	// Unaired is for chunks that are left out because the audience was given others at that time.
 	Unaired Kind = "unaired"
 	// Rivals is for chunks that are left out because another run has used their numbers.
@@ -141,16 +143,19 @@ func showOf(places []Place, opt Options) ([]*second, []Note) {
 func (m *merger) withUniqueNumbers(places []Place) []second {
 	seconds := make([]second, 0, len(places))
 	var last Place
-	var tape Tape
+	var record Record
 	for i, p := range places {
 		if i > 0 && p.Seq <= last.Seq+1 && !p.Follows(last) {
 			m.notes.add(Rivals, p.Seq)
 			continue
 		}
 		if p.Link != last.Link {
-			tape = RecordOf(p.Link).Tape
+			record = RecordOf(p.Link)
 		}
-		seconds, last = append(seconds, second{Place: p, index: i, sent: tape.Second(p.Seq), telescope: tape.Telescope}), p
+		if record.Undated {
+			m.notes.add(Undated, p.Seq)
+		}
+		seconds, last = append(seconds, second{Place: p, index: i, sent: record.Tape.Second(p.Seq), telescope: record.Tape.Telescope}), p
 	}
 	return seconds
 }

@@ -30,6 +30,7 @@ func (r *LateRun) Sign(record chain.Record, st Start, whole []byte) *chunk.Chunk
 	if st.Sent.Number != r.last.Number+1 {
 		s.numbers.next() // so that players know of the hole
 	}
+	record.Undated = st.Undated
 	s.Record, st.Unseen, r.last = &record, true, st.Sent
 	header := s.header(st)
 	s.numbers.next()

@@ -38,6 +38,8 @@ type Start struct {
 	OwnRhythm bool
 	// Unseen says that no viewer is there to get it.
 	Unseen bool
+	// Undated is as in chain.Record. Only a LateRun signs it.
+	Undated bool
 	// Sent is zero unless the chunk is a sender's second, or the start of one. Telescope is then that sender's.
 	Sent      sent.ID
 	Telescope string

@@ -40,3 +40,27 @@ func (s Set) ComparedWith(end uint64) (all []Comparison) {
 	}
 	return all
 }
+
+// A decision of clockSetKind says how far an origin's computer has been set from a clock of the broadcast. Chunks say that too, but none may follow.
+const clockSetKind, clockSetFormat = "clock-set", "%x %d"
+
+// NextClockSet returns the decisions which say that the computer is now so far ahead of a clock, if that is over a second from what the set says.
+func (s Set) NextClockSet(now unit.Instant, clock uint64, ahead time.Duration) []Decision {
+	if (s.ClockSettings()[clock] - ahead).Abs() <= time.Second {
+		return nil
+	}
+	return []Decision{s.Next(now, KeyOf(clockSetKind, fmt.Sprint(clock)), fmt.Sprintf(clockSetFormat, clock, ahead))}
+}
+
+// ClockSettings returns what those decisions say, by clock.
+func (s Set) ClockSettings() map[uint64]time.Duration {
+	settings := map[uint64]time.Duration{}
+	for _, value := range s.Values(clockSetKind) {
+		var clock uint64
+		var ahead time.Duration
+		if _, err := fmt.Sscanf(value, clockSetFormat, &clock, &ahead); err == nil {
+			settings[clock] = ahead
+		}
+	}
+	return settings
+}

@@ -74,7 +74,7 @@ const ChosenOnKind = "chosen-on"
 
 // isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
 func isHistory(kind string) bool {
-	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind || kind == ChosenKind || kind == ChosenOnKind
+	return kind == offAirKind || kind == missedKind || kind == endClockKind || kind == MarkedKind || kind == ChosenKind || kind == ChosenOnKind || kind == clockSetKind
 }
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.

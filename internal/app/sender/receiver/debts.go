@@ -8,6 +8,7 @@ import (
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
 )
 
@@ -44,11 +45,18 @@ func (a *account) noteAsked(seconds []sent.Second) {
 	defer a.mu.Unlock()
 	a.offAir = !a.endedAt.IsZero()
 	for _, s := range seconds {
-		a.offAir = a.offAir && !s.Undated && s.Made.Add(-s.Lead.Abs()).After(a.endedAt)
+		a.offAir = a.offAir && beganOffAir(s, a.endedAt)
 		if !slices.Contains(a.takenUp, s.Tape) && len(a.takenUp) < uplink.MaxAsked {
 			a.takenUp = append(a.takenUp, s.Tape)
 		}
 	}
+}
+
+// beganOffAir reports whether a second is sure to have nothing from before an end.
+func beganOffAir(s sent.Second, endedAt time.Time) bool {
+	start := offair.At(unit.Instant(s.Made.Add(-s.Lead.Abs()).Sub(endedAt)), 0)
+	start.Guessed = s.Undated
+	return offair.Stretch{To: unit.Never}.Judge(start) == offair.OffAir
 }
 
 // notePing returns the sender's state, and the tapes that it answers for.

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/stream/sent"
-	"umbra/lab/knownbug"
 )
 
 func TestDatesAloneDeleteNoPicture(t *testing.T) {
@@ -263,29 +261,20 @@ func TestASecondThatFallsBehindItsTimestampsNeedsAnExplanation(t *testing.T) {
 }
 
 // The computer records with its clock an hour slow, and has the right time after a restart.
-func TestATapeThatMetNoOriginIsNotOfferedWithWrongDates(t *testing.T) {
+func TestATapeThatMetNoOriginIsOfferedAsUndated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := fakedisk.New()
 		right, slow := configFor(fsys), configFor(fsys)
 		slow.Boot, slow.Now = Boot{ID: "a"}, func() unit.Instant { return right.Now().Add(-time.Hour) }
 		s := openAs(t, slow)
-		made := right.Now()
 		record(s, 1)
 		s.Close()
 
 		s = openIn(t, fsys, Boot{ID: "b"})
 		s.Compare(Comparison{})
-		var seen error
-		for _, second := range s.Owed(0, 1) {
-			switch early := made.Sub(second.Made.Add(s.Ahead(second.ID, 0))); early {
-			case 0:
-			case time.Hour:
-				seen = errors.New("its second is offered with a date that is an hour early")
-			default:
-				t.Errorf("its second is dated %v early", early)
-			}
+		if owed := s.Owed(0, 1); len(owed) != 1 || !owed[0].Undated {
+			t.Errorf("it offers %+v", owed)
 		}
-		knownbug.Open(t, "If a sender's computer has a wrong clock, and restarts before the sender has ever reached an origin, the archive may misplace that recording.", seen)
 	})
 }
 
