@@ -16,7 +16,6 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
-	"umbra/lab/knownbug"
 )
 
 // night is a swarm in which a file is whole only on keepers that sleep: the
@@ -172,16 +171,7 @@ func TestFalseHalvesStandInForNoCopy(t *testing.T) {
 	n.forge(keepers[store.Odd], store.Odd)
 	spare := n.addKeeper(nil)
 	n.await("a keeper with room knows of the file", func() bool { return spare.peer.Status().Items == 1 })
-	time.Sleep(60 * tick)
-	var seen error
-	if len(n.holding(n.id, n.content)) == placement.FileCopies-1 {
-		seen = errors.New("four copies and two false halves are taken for enough, beside a keeper with room")
-	}
-	// Repair makes the fifth copy once the liars are gone, so nothing else held it up.
-	keepers[store.Even].stop()
-	keepers[store.Odd].stop()
 	n.awaitCopies(n.id, n.content, placement.FileCopies)
-	knownbug.Open(t, "If two keepers falsely claim halves, a shelf has four copies in place of five.", seen)
 }
 
 func TestAFalseHalfIsPassedByOrGivesAnError(t *testing.T) {

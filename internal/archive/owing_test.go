@@ -149,6 +149,37 @@ func TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths(t *testing.T) {
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
+func TestARestoredOriginConfirmsNoStationsWordUntilItHasTheKeepersNotes(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	caller, err := archive.Dial(t.Context(), east.Link, east.Key, "")
+	must(t, err)
+	defer caller.Close()
+	report := func(word rpc.Debt) bool { return east.Depositor(caller.Remote).ReportDebt(t.Context(), word) == nil }
+	owing := func() bool {
+		return slices.ContainsFunc(s.origin.origin.Status().Origin.Owing, func(d registrar.Debtor) bool { return d.Telescope == "east" })
+	}
+	s.await("the origin hears of a stopped add", func() bool { return report(rpc.Debt{Run: 1, Folder: 7, Left: 3, State: rpc.Stopped}) })
+	s.awaitCheckpointOnKeepers(time.Now().Add(tick))
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.wipe()
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	settling, heard := rpc.Debt{Folder: 7, State: rpc.Settled}, false
+	s.await("the origin hears a later add", func() bool { report(rpc.Debt{Run: 2, Left: 1}); return owing() })
+	heard = report(settling)
+	report(rpc.Debt{Run: 2, Serial: 1, State: rpc.Settled})
+	restartAll(s.keepers...)
+	s.await("the origin has its history", func() bool {
+		return s.origin.origin.Status().Origin.Takers.Hosts == 3 && !s.origin.hasWarning("archive-unconfirmed")
+	})
+	s.await("the station's word is confirmed", func() bool { heard = heard || report(settling); return heard })
+	time.Sleep(5 * tick)
+	s.await("the debt is settled", func() bool { return !owing() })
+}
+
 func TestAnAddWhoseCardIsPulledOwesItsFiles(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.awaitAdmin(s.origin)
@@ -366,6 +397,7 @@ func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALos
 func TestAnUpgradeRemembersASenderWhoseSecondsStillWaitOnTheDisk(t *testing.T) {
 	s := newSwarm(t, 0)
 	s.origin.keepComputerOn()
+	s.origin.countBreaksAsBrief()
 	s.awaitAdmin(s.origin)
 	link := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 5, Number: 1}, chain.TelescopeSum("east"))}.Link()
 	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe, Link: link}, [][]byte{noise(1000)})

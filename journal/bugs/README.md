@@ -635,3 +635,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin believed keepers that had missed a run on another computer](keepers-answered-for-a-long-break.md)
 - [A backup with no keepers was never ready if it met the other origin late](late-backup-never-ready.md)
 - [The console counted a keeper twice after it had lost its disk](keeper-counted-under-two-keys.md)
+- [Two false halves stood in for a copy](false-halves-stood-in.md)
+- [`close` forgot a station's 17th unfinished `add`](seventeenth-add-forgotten.md)
+- [After a lost disk, `close` waited for an `add` that had finished](settled-debt-came-back.md)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -12,29 +14,71 @@ import (
 	"umbra/internal/archive/upload"
 )
 
-// audit asks one other holder to prove one piece, every tick. A keeper that fails, and still claims the
-// shelf, no longer counts here, so its copies are replaced.
+// audit asks one other holder to prove one piece, every tick, and likewise one keeper of a half. A keeper that fails,
+// and still claims the shelf, no longer counts here, so its copies are replaced.
 func (k *Keeper) audit(ctx context.Context) {
 	for k.Sleep(ctx, 1) {
 		id, ok := k.store.Any()
 		if !ok {
 			continue
 		}
-		others := k.otherHolders(id)
-		if len(others) == 0 {
-			continue
+		if others := k.otherHolders(id); len(others) > 0 {
+			other := others[k.Env.Rand().IntN(len(others))]
+			k.distrustIfFalse(ctx, other, id, func() error { return k.challenge(ctx, other, id) })
 		}
-		other := others[k.Env.Rand().IntN(len(others))]
-		fails := func() bool {
-			err := k.challenge(ctx, other, id)
-			_, own := errors.AsType[upload.SourceError](err)
-			return !own && (errors.Is(err, upload.ErrProof) || errors.Is(err, store.ErrNotHeld))
-		}
-		if fails() && k.stillClaims(ctx, other, id) && fails() {
-			k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
-			k.Roster.Distrust(k.Now(), other.Key)
+		if halves := k.otherHalves(id); len(halves) > 0 {
+			h := halves[k.Env.Rand().IntN(len(halves))]
+			ref, piece := store.HalfRef{Whole: id, Kind: h.Kind}, k.Env.Rand().Int()
+			k.distrustIfFalse(ctx, h.Keeper, ref.Alias(), func() error { return k.challengeHalf(ctx, h.Keeper, ref, piece) })
 		}
 	}
+}
+
+func (k *Keeper) distrustIfFalse(ctx context.Context, other *placement.Keeper, claimed store.ID, challenge func() error) {
+	fails := func() bool {
+		err := challenge()
+		_, own := errors.AsType[upload.SourceError](err)
+		return !own && (errors.Is(err, upload.ErrProof) || errors.Is(err, store.ErrNotHeld))
+	}
+	if fails() && k.stillClaims(ctx, other, claimed) && fails() {
+		k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
+		k.Roster.Distrust(k.Now(), other.Key)
+	}
+}
+
+// otherHalves returns the halves of a held shelf that other keepers claim, if those are present.
+func (k *Keeper) otherHalves(id store.ID) []placement.Half {
+	whole, err := k.store.Manifest(id)
+	if err != nil || whole.Size() < store.MinHalvedBytes {
+		return nil
+	}
+	_, known := k.locate(catalogue.Shelf{ID: id, Size: whole.Size()})
+	policy := k.Policy(false)
+	return slices.DeleteFunc(known[0].Halves, func(h placement.Half) bool { return h.Key == k.Self || !policy.Present(h.Keeper) })
+}
+
+// challengeHalf checks one piece of a half against this keeper's whole copy. A half's manifest is only its keeper's word, so that is checked first.
+func (k *Keeper) challengeHalf(ctx context.Context, other *placement.Keeper, ref store.HalfRef, piece int) error {
+	whole, err := k.store.Manifest(ref.Whole)
+	if err != nil {
+		return nil // this keeper's own copy is at fault
+	}
+	raw, err := rpc.Manifest.Call(ctx, k.Endpoint, rpc.To(other), ref.Alias())
+	if err != nil {
+		return err
+	}
+	half, err := store.ParseManifest(raw)
+	if err != nil || half.Size() != store.HalfSize(whole.Size()) {
+		return upload.ErrProof
+	}
+	cut := func(piece int, _ []byte) ([]byte, error) {
+		return store.HalfPiece(whole, ref.Kind, piece, func(part int) ([]byte, error) { return k.store.Piece(ref.Whole, part, nil) })
+	}
+	piece %= half.Pieces()
+	if data, err := cut(piece, nil); err == nil && half.Check(piece, data) != nil {
+		return upload.ErrProof
+	}
+	return upload.Audit(ctx, k.Endpoint, rpc.To(other), half, cut)
 }
 
 // stillClaims asks a keeper for a fresh record, and reports whether that claims the shelf. The record in

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,9 @@ const (
 	debtsMagic    = "UMBD\x00\x00\x00\x01" // and the format's version
 	maxDebtsBytes = 1 << 20
 	// maxOpenDebts runs of one telescope are remembered as owing, so that one station cannot fill the list.
-	maxOpenDebts = 16
+	maxOpenDebts = 128
+	// unlistedRun stands for the runs that found no room in the list. Only the operator can give it up.
+	unlistedRun = math.MaxUint64 - 1
 )
 
 // debts has the last word of each run of a sender or a station. It outlasts a restart, because a run that is cut off cannot
@@ -88,11 +91,19 @@ func (d *debts) put(word debt) {
 			open++
 		}
 	}
-	if i := slices.IndexFunc(d.list, d.mayForget); i >= 0 && len(d.list) >= rpc.MaxDebts {
+	if i := slices.IndexFunc(d.list, d.mayForget); i >= 0 && len(d.list) >= rpc.MaxDebts-1 {
 		d.list = slices.Delete(d.list, i, i+1)
 	}
-	if open < maxOpenDebts && len(d.list) < rpc.MaxDebts { // otherwise the others keep the archive open
+	room := len(d.list) < rpc.MaxDebts-1 // the last place is for a stand-in
+	standIn := rpc.Debt{Station: word.Station, Telescope: word.Telescope, Run: unlistedRun, State: rpc.Stopped}
+	if !room {
+		standIn.Station, standIn.Telescope = unknownDebtor.Station, unknownDebtor.Telescope
+	}
+	switch {
+	case room && (open < maxOpenDebts || !isOpen(word.Debt)), sameRun(word.Debt, standIn) && len(d.list) < rpc.MaxDebts:
 		d.list = append(d.list, word)
+	case isOpen(word.Debt) && !sameRun(word.Debt, standIn):
+		d.put(debt{standIn, never})
 	}
 }
 

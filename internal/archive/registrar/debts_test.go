@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -43,5 +44,26 @@ func TestAnOldNoteRevivesNoDebtOnceTheListIsFull(t *testing.T) {
 	d.recall(noted)
 	if open := d.toNote(nil); len(open) > 0 {
 		t.Errorf("it waits for %+v", open)
+	}
+}
+
+func TestARunThatFindsNoRoomInTheListStillKeepsTheArchiveOpen(t *testing.T) {
+	for name, stations := range map[string]int{"of one station": 1, "of many": rpc.MaxDebts} {
+		var d debts
+		word := func(run int, state rpc.DebtState) rpc.Debt {
+			return rpc.Debt{Station: true, Telescope: fmt.Sprint(run % stations), Run: uint64(run + 1), State: state}
+		}
+		for run := range rpc.MaxDebts + 1 {
+			d.hear(0, word(run, rpc.Stopped))
+		}
+		if len(d.all()) > rpc.MaxDebts {
+			t.Errorf("%s: the list has %d debts", name, len(d.all()))
+		}
+		for run := range rpc.MaxDebts {
+			d.hear(0, word(run, rpc.Settled))
+		}
+		if !slices.ContainsFunc(d.all(), func(one debt) bool { return isOpen(one.Debt) }) {
+			t.Errorf("%s: the last run is forgotten", name)
+		}
 	}
 }

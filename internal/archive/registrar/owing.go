@@ -70,7 +70,13 @@ func (f *Feed) NoteEnd(version unit.Instant) { f.end.Store(int64(version)) }
 func (f *Feed) LastEnd() unit.Instant { return unit.Instant(f.end.Load()) }
 
 // hearStation takes a station's word. Its last is saved at once, since the station will not say it again.
-func (r *Registrar) hearStation(word rpc.Debt) {
+func (r *Registrar) hearStation(word rpc.Debt) (err error) {
+	if r.mayHaveOldDisk() && !r.missedNothing() {
+		err = rpc.ErrRefusedForNow // the debt that this word settles may yet come back from the keepers, so the station must say it again
+	}
+	if word.State == rpc.Settled {
+		r.recallDebts()
+	}
 	word.Station = true
 	if word.State != rpc.Settled && word.State != rpc.Stopped {
 		word.State = rpc.Running
@@ -79,6 +85,7 @@ func (r *Registrar) hearStation(word rpc.Debt) {
 		r.debts.save(r.FS)
 		r.checkpointer.sign()
 	}
+	return err
 }
 
 func (r *Registrar) serveDebts() {
@@ -86,8 +93,7 @@ func (r *Registrar) serveDebts() {
 		if report.Debt.Telescope, err = r.Catalogue.Admit(report.Grant, from.Key); err != nil {
 			return rpc.None{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
-		r.hearStation(report.Debt)
-		return rpc.None{}, nil
+		return rpc.None{}, r.hearStation(report.Debt)
 	})
 	rpc.ShareDebts.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, theirs []rpc.Debt) ([]rpc.Debt, error) {
 		r.debts.merge(r.Now(), theirs)

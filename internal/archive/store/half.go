@@ -113,6 +113,24 @@ func CutHalfInOrder(whole Manifest, kind HalfKind, use func(data []byte)) func(p
 	}
 }
 
+// HalfPiece cuts one piece of a half, which may be its label. read gives a piece of the whole.
+func HalfPiece(whole Manifest, kind HalfKind, piece int, read func(piece int) ([]byte, error)) ([]byte, error) {
+	if piece >= HalfPairs(whole.Size()) {
+		return halfLabel(whole, kind), nil
+	}
+	pair := make([]byte, PieceBytes)
+	for part := 2 * piece; part < min(2*piece+2, whole.Pieces()); part++ {
+		if kind.includes(part) {
+			data, err := read(part)
+			if err != nil {
+				return nil, err
+			}
+			subtle.XORBytes(pair, pair, data)
+		}
+	}
+	return pair, nil
+}
+
 // includes reports whether a piece of the whole goes into this half.
 func (kind HalfKind) includes(piece int) bool { return kind == Parity || HalfKind(piece%2) == kind }
 
