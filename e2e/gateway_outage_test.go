@@ -3,10 +3,17 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"umbra/lab/clockstream"
 )
 
 func playlistStatus(t *testing.T, url string) int {
@@ -77,4 +84,35 @@ func TestAGatewayAtItsMonthlyCapRefusesItsPlaylist(t *testing.T) {
 		status := playlistStatus(t, gateway.Gateway)
 		return status == http.StatusServiceUnavailable
 	})
+}
+
+// -max_reload 3 is the default of ffmpeg 6, and of some builds of 4, 5 and 7.
+func TestAnImpatientFFmpegOutlastsARestartOfTheEncoder(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	encoder := publishClock(t, origin.RTMPURL, "-g", "30")
+	gateway := startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort))
+	eventually(t, "a playlist", func() bool { return playlistStatus(t, gateway.Gateway) == http.StatusOK })
+	var recordings []string
+	for _, playlist := range []string{gateway.Gateway, startViewer(t, origin.Link).HTTP + "/live.m3u8"} {
+		recording := filepath.Join(t.TempDir(), "show.gray")
+		start(t, exec.Command(need(t, "ffmpeg"), strings.Fields(fmt.Sprintf("-nostdin -loglevel error -max_reload 3 -i %s %s -flush_packets 1 %s", playlist, clockBars, recording))...))
+		recordings = append(recordings, recording)
+	}
+	awaitNewPictures := func() {
+		since := time.Now()
+		for _, recording := range recordings {
+			eventually(t, "the recording to go on", func() bool {
+				bars, _ := os.ReadFile(recording)
+				whole := len(bars) - len(bars)%clockstream.Bits
+				return eachFrameOnce(bars[max(0, whole-clockstream.Bits):whole], since) == ""
+			})
+		}
+	}
+	awaitNewPictures()
+	encoder.kill()
+	gateway.waitState("source-idle")
+	time.Sleep(10 * time.Second) // longer than two slow answers
+	publishClock(t, origin.RTMPURL, "-g", "30")
+	awaitNewPictures()
 }

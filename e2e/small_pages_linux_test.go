@@ -174,3 +174,46 @@ func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 	log.waitFor(t, "you chose to save data")
 	checkChange(t, "up", log.change(t, "the full picture"), "encoded")
 }
+
+// droppedAhead is a script that notes how much the video had in hand, if it ever leaps by hours.
+const droppedAhead = `{
+	self.dropped = 0;
+	const video = document.querySelector("video");
+	let at = video.currentTime, ahead = 0;
+	const look = () => {
+		const { currentTime, buffered } = video;
+		if (currentTime > at + 3600) dropped = Math.max(dropped, ahead);
+		[at, ahead] = [currentTime, buffered.length ? buffered.end(buffered.length - 1) - currentTime : 0];
+	};
+	for (const event of ["timeupdate", "seeking"]) video.addEventListener(event, look);
+	true;
+}`
+
+// The segments' numbers leap at a takeover, which hls.js takes for hours that it has missed.
+func TestAGatewaysPageKeepsWhatItHasInHandAtATakeover(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	gateway := startNode(t, nodeCommand(t, "relay", first.Link, "--gateway", anyPort))
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	files, err := writeSite(first.Link, "--gateway", gateway.Gateway)
+	must(t, err)
+	eventually(t, "a whole playlist, and the backup to be ready", func() bool {
+		direct := &node{process: gateway.process}
+		direct.HTTP = "http://" + gateway.hostOf(gateway.Gateway)
+		_, list := direct.get("/live.m3u8")
+		return strings.Count(list, "#EXTINF") >= 7 && first.pair().Ready && backup.pair().Ready
+	})
+	p := openBrowser(t)
+	p.prepare("delete self.RTCPeerConnection")
+	log := newFrameLog(t, serve(t, files))
+	p.visit(serve(t, log))
+	log.waitFor(t, "")
+	eval[bool](p, droppedAhead)
+	first.kill()
+	backup.waitActing(true)
+	log.waitFor(t, "")
+	// With less, the browser may say that it is running out, and hls.js is right to leap.
+	if dropped := eval[float64](p, "dropped"); dropped > 3 {
+		t.Errorf("the page left out %.1f s that it had", dropped)
+	}
+}

@@ -18,7 +18,7 @@ and went back after a restart when a long exposure had made several segments of 
 A gateway used the chunk's number too, which passes 2^31 at the first restart or takeover. No function of that number will do: its low bits start
 at random in each run, and a playlist's must never go back. A count kept where the video is cut would differ between two origins, and could go back at a takeover,
 as the count of breaks did. So the origin fills both counts in when it signs, and starts them from the time of each run's first chunk. That takes 20 bytes more.
-A run that takes over at the next place [goes on with the other origin's counts](bugs/gateway-skips-at-takeover.md).
+A run that takes over at the next place [goes on with the other origin's count of breaks](bugs/gateway-skips-at-takeover.md), but [has numbers of its own](bugs/gateways-differ-during-a-split.md).
 
 The cost is that a gateway cannot split a long exposure, so its target duration then grows.
 [The figures](../docs/figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.

@@ -37,11 +37,6 @@ HLS demands that the target never changes, that no segment is longer, and that a
 So even if exposures were split, only a target of 17 s or more would keep all three rules. Players start three targets from the end, so all would be 51 s behind in every show.
 Only segments that the gateway makes up could avoid that, and gateways could not agree on those.
 
-## Numbers that fall back with no word to the origin
-
-A gateway that starts later has only the origin's low numbers. An older one must either list those too, which stops its own players, or differ. So no rule at the gateways can mend this.
-The word must reach the origin, which today takes it only from those who ask it for a place. Passing it up the tree was not built.
-
 ## The page's first download
 
 Two lists name functions that a watching page never calls. Without them the download was 845,070 bytes in place of 782,556, where 800,000 are allowed, so they stay.

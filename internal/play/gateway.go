@@ -55,6 +55,7 @@ type gatewayView struct {
 	// catchingUp says that the gateway came in part-way, and lists fewer segments than the others do.
 	catchingUp bool
 	added      time.Time // when the newest file came
+	awaited    int       // chunks since then whose counts were below its own
 	problem    error
 	owed       owedFiles
 	replaced   chan struct{} // closed when there is a newer view
@@ -90,7 +91,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		next := *old
 		next.state, next.replaced = at.state[chunk.Full], make(chan struct{})
 		if e.whole().chunk != nil && e.picture == chunk.Full {
-			g.add(&next, e.chunk)
+			g.add(ctx, &next, e.chunk)
 		}
 		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
 		next.catchingUp = (next.catchingUp || cameIn) && !(next.listsAll() && time.Since(next.added) < currentFor)
@@ -100,16 +101,18 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return nil
 }
 
-func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
-	f, continues, err := g.maker.next(c)
-	if v.problem = err; f == nil {
+func (g *Gateway) add(ctx context.Context, v *gatewayView, c *chunk.Chunk) {
+	f, sameList, err := g.maker.next(c)
+	if v.problem, v.awaited = err, g.maker.awaited; f == nil {
 		return
 	}
 	v.noteReturn()
-	// A playlist's numbers can have no hole. So after a gap it begins anew, as if the player had fallen behind it.
-	if v.unbroken = min(v.unbroken+1, gatewayFiles); !continues {
-		v.unbroken = 1
+	// A playlist's numbers can have no hole. So after a gap or a takeover it begins anew, once players have fetched all of the old one.
+	if !sameList {
+		v.awaitPlayers(ctx)
+		v.unbroken = 0
 	}
+	v.unbroken = min(v.unbroken+1, gatewayFiles)
 	v.added = time.Now()
 	v.files = append(slices.Clone(v.files[max(0, len(v.files)+1-gatewayFiles):]), f)
 }
@@ -154,6 +157,14 @@ func (g *Gateway) NoteCurrent() {
 	g.inTime.Store(&p)
 }
 
+// AboveStream returns the header of the gateway's last chunk while the stream's counts are below it, and otherwise nil. The origin must be shown it.
+func (g *Gateway) AboveStream() chunk.SignedHeader {
+	if v := g.current.Load(); v.awaited > 0 {
+		return v.files[len(v.files)-1].header
+	}
+	return nil
+}
+
 // isCurrent reports whether that has been so for as long as a playlist reaches back.
 func (g *Gateway) isCurrent() bool {
 	p := g.inTime.Load()
@@ -172,7 +183,7 @@ func (v *gatewayView) run() (files []*gatewayFile, all liveList) {
 // listsAll reports whether the playlist reaches as far back as any player reads, or to where the stream began anew.
 func (v *gatewayView) listsAll() bool {
 	files, all := v.run()
-	return len(files) > 0 && (files[0].isBreak || len(files) >= playlistLength || all.fromEnd(0) >= holdBack)
+	return len(files) > 0 && (files[0].isBreak || files[0].goesOn || len(files) >= playlistLength || all.fromEnd(0) >= holdBack)
 }
 
 // whyRefused is empty unless another gateway may have a better playlist.
@@ -183,6 +194,8 @@ func (v *gatewayView) whyRefused(current bool) string {
 	case v.state == playout.Ended:
 	case v.state == playout.Behind && !exposing && !(current && time.Since(v.added) < currentFor):
 		return "This gateway is cut off from the stream."
+	case v.awaited > awaitedChunks:
+		return "This gateway has listed higher numbers than the origin now gives, and cannot tell it so."
 	case v.catchingUp:
 		return "This gateway has only just joined the stream."
 	}
@@ -197,12 +210,15 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, whyEmpty(v.problem, v.state))
 		return
 	}
-	reason := v.whyRefused(g.isCurrent())
-	if reason != "" && v.state != playout.SourceIdle && !g.showHasStopped() && !(v.state == playout.Behind && g.isCurrent()) {
+	if reason := g.refusal(v); reason != "" {
 		unavailable(w, reason)
 		return
 	}
-	if reason != "" && v.state != playout.SourceIdle {
+	if last := v.files[len(v.files)-1]; v.state != playout.Ended && last.fetchers.waitsForNext(r, v.added) {
+		holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, r) })
+		return
+	}
+	if v.whyRefused(g.isCurrent()) != "" && v.state != playout.SourceIdle {
 		select {
 		case <-v.replaced:
 		case <-time.After(stoppedWait):
@@ -210,9 +226,41 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		}
 		v = g.current.Load()
 	}
+	text, varies, caching := g.playlist(v, r.UserAgent())
+	if varies {
+		w.Header().Set("Vary", "User-Agent")
+	}
+	serveBytes(w, r, playlistType, caching, text)
+}
+
+// refusal is whyRefused, unless the show itself has stopped.
+func (g *Gateway) refusal(v *gatewayView) string {
+	if v.state == playout.SourceIdle || g.showHasStopped() || v.state == playout.Behind && g.isCurrent() {
+		return ""
+	}
+	return v.whyRefused(g.isCurrent())
+}
+
+// playlistAfter waits until the playlist has more than last, or has ended, or would be refused. It returns nil if ctx ends first.
+func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, r *http.Request) []byte {
+	for v := g.current.Load(); ; v = g.current.Load() {
+		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {
+			text, _, _ := g.playlist(v, r.UserAgent())
+			return text
+		}
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// playlist returns the view's playlist for a player, whether others get another, and how it may be cached.
+func (g *Gateway) playlist(v *gatewayView, userAgent string) (text []byte, varies bool, caching string) {
 	files, all := v.run()
 	listed, owes := all.window(), time.Now().Before(v.owed.until)
-	if owes && usesFFmpeg(r.UserAgent()) {
+	if owes && usesFFmpeg(userAgent) {
 		listed = v.owed.of(all)
 	}
 	list := listed.playlist(false, func(i int) (uri, initURI string) {
@@ -227,27 +275,25 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	first, startsRun := &list.items[0], len(listed) == len(files) && list.breaks > 0
 	ownGap := startsRun && v.beginsAfterOwnGap()
 	// VLC would wait out a leap of the timeline that is not marked. The item keeps its count of breaks.
-	if startsRun && files[0].leaps || ownGap && isVLC(r.UserAgent()) {
+	if startsRun && files[0].leaps || ownGap && isVLC(userAgent) {
 		first.isBreak, first.uri, list.breaks = true, g.name+"/"+files[0].markedName(), list.breaks-1
 	}
 	list.ended, list.blocking = v.state == playout.Ended, false
 	outage := !list.ended && v.outageTarget() > liveTarget
-	if outage && usesFFmpeg(r.UserAgent()) {
+	if outage && usesFFmpeg(userAgent) {
 		list.leastTarget = v.outageTarget()
 	}
-	if ownGap || outage || owes {
-		w.Header().Set("Vary", "User-Agent")
-	}
-	caching := playlistCaching
-	if ownGap && isVLC(r.UserAgent()) || (outage || owes) && usesFFmpeg(r.UserAgent()) {
+	caching = playlistCaching
+	if ownGap && isVLC(userAgent) || (outage || owes) && usesFFmpeg(userAgent) {
 		caching = noCaching // a cache that ignores Vary would pass it to other players
 	}
-	serveBytes(w, r, playlistType, caching, list.text())
+	return list.text(), ownGap || outage || owes, caching
 }
 
 func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {
 	name, timeout := r.PathValue("file"), time.After(earlyWait)
 	for v := g.current.Load(); ; v = g.current.Load() {
+		v.noteFetch(r, name)
 		if f := v.varying(name); f != nil && place == "" {
 			serveFitted(w, r, f, name)
 			return

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -14,23 +15,24 @@ import (
 )
 
 const (
-	// A new run whose counts are below those that players have had leaps above them at a keyframe. A gateway passes over up to
-	// awaitedChunks until it does, which covers OBS's usual keyframes.
+	// A new run whose counts are below those that players have had leaps above them at a keyframe. A gateway passes over its chunks until it does.
+	// After awaitedChunks, which covers OBS's usual keyframes, it refuses its playlist too.
 	awaitedChunks = 10
-	// If no word of those counts has reached the origin, the gateway then lifts them itself. liftStep is so large that all which do choose alike.
-	liftStep = 1 << 20
 	// newSoundFor is how many files tell ffmpeg of a new format of the sound. Its decoder then keeps that.
 	newSoundFor = 2
 )
 
 var withoutFirstMark = strings.NewReplacer(firstMark, "")
 
-// gatewayFile is a gateway's segment. It is immutable.
+// gatewayFile is a gateway's segment. It is immutable, but for who has fetched it.
 type gatewayFile struct {
 	liveFile
 	seq     uint64    // the chunk's
 	rate    unit.Rate // the stream's, as the origin signed it
+	header  chunk.SignedHeader
 	isBreak bool
+	// goesOn says that it is the very next second after this gateway's file before it, whatever their numbers.
+	goesOn bool
 	// leaps says that it is listed after a discontinuity, which the chunk itself lacks after a takeover or a gap.
 	leaps bool
 	// newSound is above zero in the first files after a change of the sound's format.
@@ -39,7 +41,8 @@ type gatewayFile struct {
 	data, initData []byte
 	segment        *media.Segment // which data was made from
 	// spaced has the pictures for VLC if their settings are new with no break, as when the small picture is no longer encoded.
-	spaced []media.Frame
+	spaced  []media.Frame
+	fetched atomic.Bool // a player or a cache has asked for it
 }
 
 func (f *gatewayFile) listedName() string {
@@ -64,12 +67,11 @@ type fileMaker struct {
 	lineage  media.Lineage
 	keyframe media.Frame // the last
 	shift    media.Ticks // keeps the last origin's timeline from a takeover to the next keyframe
-	lift     uint64
-	awaited  int // chunks of a new run that were passed over for their counts
+	awaited  int         // chunks of a new run that were passed over for their counts
 }
 
-// next returns the chunk's file, or nil if it cannot be decoded or its number is taken, and whether it can follow the last in one playlist.
-func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err error) {
+// next returns the chunk's file, or nil if it cannot be decoded or its counts would fall, and whether it can follow the last in one playlist.
+func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, sameList bool, err error) {
 	content, err := media.Parse(c.Bytes())
 	if err != nil {
 		m.settings = nil
@@ -77,18 +79,15 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	}
 	last, number := m.last, uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq)))
 	newRun := last != nil && chunk.EpochOf(c.Seq) != chunk.EpochOf(last.seq)
-	lift, breaks := m.lift, uint64(content.Stretch)
-	if newRun {
-		lift = m.liftFor(number, breaks)
-	}
-	number, breaks = number+lift, breaks+lift
+	breaks := uint64(content.Stretch)
 	follows := last != nil && chunk.Follows(last.seq, c.Seq)
-	continues = follows && number == last.number+1 && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
+	continues := follows && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
 
-	switch {
-	case newRun && !last.precedes(number, breaks):
-		m.awaited++
-		m.settings = nil // the origins counted apart during a split, and this number stands for another segment
+	if newRun && !last.precedes(number, breaks) { // its origin has not heard how far another run had counted
+		m.settings, m.awaited = nil, m.awaited+1
+		return nil, false, nil
+	}
+	switch m.awaited = 0; {
 	case content.Settings != nil || !follows || newRun && (!continues || content.Follows != m.lineage):
 		m.settings, m.shift = content.Settings, 0
 	case newRun && breaks == last.breaks:
@@ -102,7 +101,7 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	if f, err = gatewayFileOf(c, content, *m.settings); err != nil {
 		return nil, false, err
 	}
-	if f.number, f.breaks = number, breaks; continues {
+	if f.number, f.breaks, f.goesOn = number, breaks, continues; continues {
 		f.start = last.start + last.length
 	}
 	if f.leaps = last != nil && breaks != last.breaks; continues && !f.leaps {
@@ -119,8 +118,8 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	} else if last != nil {
 		f.newSound = max(0, last.newSound-1)
 	}
-	m.last, m.lift, m.awaited = f, lift, 0
-	return f, continues, nil
+	m.last = f
+	return f, continues && number == last.number+1, nil
 }
 
 // precedes reports whether a file with these counts may be listed after f.
@@ -128,19 +127,11 @@ func (f *gatewayFile) precedes(number, breaks uint64) bool {
 	return number > f.number && breaks >= f.breaks
 }
 
-// liftFor returns what to add to a new run's counts.
-func (m *fileMaker) liftFor(number, breaks uint64) (lift uint64) {
-	for !m.last.precedes(number+lift, breaks+lift) && (lift < m.lift || m.awaited >= awaitedChunks) {
-		lift += liftStep
-	}
-	return lift
-}
-
 func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Settings) (f *gatewayFile, err error) {
 	seg := media.Standalone(content, settings, false)
 	f = &gatewayFile{
 		liveFile: liveFile{keyframe: seg.Keyframe(), time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration()},
-		seq:      c.Seq, rate: c.Proof.Rate(), isBreak: content.Break, segment: seg,
+		seq:      c.Seq, rate: c.Proof.Rate(), header: c.SignedHeader(), isBreak: content.Break, segment: seg,
 		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
 	}
 	if f.initData, err = seg.Settings.Init(); err != nil {

@@ -38,5 +38,5 @@ func (o owedFiles) of(all liveList) liveList {
 // list that segment with no discontinuity, and most players need them all to agree. VLC would wait the gap out.
 func (v *gatewayView) beginsAfterOwnGap() bool {
 	files, _ := v.run()
-	return slices.Index(v.files, files[0]) > 0 && !files[0].leaps
+	return slices.Index(v.files, files[0]) > 0 && !files[0].leaps && !files[0].goesOn
 }

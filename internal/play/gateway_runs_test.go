@@ -25,6 +25,24 @@ func signedBy(origin *media.Numbering, epoch, place uint32, at time.Time, data [
 	return c
 }
 
+// followedBy gives a gateway a chunk each second, and returns the segments that a player fetches which reloads as rarely as it may.
+func followedBy(t *testing.T, h *Hub, g *Gateway, chunks []*chunk.Chunk) map[int]listedSegment {
+	fetched := map[int]listedSegment{}
+	for i := range len(chunks) + int(holdBack/time.Second) {
+		if i < len(chunks) {
+			h.Chunk(chunks[i])
+		}
+		if time.Sleep(time.Second - time.Millisecond); i%int(liveTarget/time.Second) == 0 {
+			for number, s := range listedBy(g) {
+				if fetched[number] = s; askGateway(g, "GET", "/"+s.uri).Code != http.StatusOK {
+					t.Errorf("%s cannot be fetched", s.uri)
+				}
+			}
+		}
+	}
+	return fetched
+}
+
 func TestAGatewayGoesOnThroughATakeover(t *testing.T) {
 	const seconds, gop = 6, 3
 	for takeover := 1; takeover < seconds; takeover++ {
@@ -33,6 +51,7 @@ func TestAGatewayGoesOnThroughATakeover(t *testing.T) {
 		var lineage media.Lineage
 		for i := range seconds {
 			data := second(t, uint64(i), i%gop == 0, func(c *media.Content) {
+				c.Break = i == 0
 				if c.Stretch = 1; i%gop != 0 {
 					c.Follows = lineage
 				}
@@ -49,11 +68,8 @@ func TestAGatewayGoesOnThroughATakeover(t *testing.T) {
 			}
 		}
 		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-			for _, c := range chunks {
-				h.Chunk(c)
-			}
-			synctest.Wait()
-			listed, files := listedBy(g), g.current.Load().files
+			listed := followedBy(t, h, g, chunks)
+			files := g.current.Load().files
 			if len(listed) != seconds {
 				t.Fatalf("after a takeover at %d s, the gateway lists %d of %d seconds", takeover, len(listed), seconds)
 			}
@@ -119,7 +135,7 @@ func newestFile(t *testing.T, mayPassOver int, chunks ...*chunk.Chunk) (last *ga
 			continue
 		case f == nil:
 			t.Fatalf("it passes over the chunk at %d (%v)", i, err)
-		case last != nil && (f.number <= last.number || f.breaks < last.breaks || f.segment.Video[0].DTS < last.segment.Video[0].DTS && maker.lift == 0):
+		case last != nil && (f.number <= last.number || f.breaks < last.breaks || f.segment.Video[0].DTS < last.segment.Video[0].DTS):
 			t.Fatalf("at %d, segment %d with %d breaks at %v follows %d with %d at %v", i,
 				f.number, f.breaks, f.segment.Video[0].DTS.Duration(), last.number, last.breaks, last.segment.Video[0].DTS.Duration())
 		}
@@ -153,9 +169,35 @@ func restarts(t *testing.T, restart func(last *media.Counter) media.Counter) (ru
 	return runs
 }
 
-func TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack(t *testing.T) {
-	runs := restarts(t, func(*media.Counter) media.Counter { return media.Counter{} }) // no viewer's word reaches it
-	newestFile(t, 2*awaitedChunks, slices.Concat(runs...)...)
+// No viewer's word reaches the restarted origin, until the gateway's own does.
+func TestAGatewayRefusesNumbersThatFallAndHasTheOriginLeap(t *testing.T) {
+	var origin media.Counter
+	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
+		var newest *chunk.Chunk
+		place := uint32(0)
+		send := func(epoch uint32, clock time.Time, count int) {
+			for i := range count {
+				place++
+				data := second(t, uint64(place), true, func(c *media.Content) { c.Stretch, c.Break = 1, i == 0 && count > 1 })
+				newest = counted(&origin, epoch, 1000*epoch+place, clock.Add(time.Duration(place)*time.Second), data)
+				h.Chunk(newest)
+			}
+		}
+		if send(1, noon, playlistLength); status() != http.StatusOK || g.AboveStream() != nil {
+			t.Fatal("it does not serve the first run")
+		}
+		listed := newest.Counts
+		origin = media.Counter{}
+		if send(3, noon.Add(-time.Hour), awaitedChunks+1); status() != http.StatusServiceUnavailable || g.AboveStream().Counts() != listed {
+			t.Fatalf("it lists %v, and has %+v for the origin", listedBy(g), g.AboveStream().Counts())
+		}
+		origin.RiseAbove(g.AboveStream().Counts())
+		if send(3, noon.Add(-time.Hour), 1); status() != http.StatusOK || g.AboveStream() != nil {
+			t.Fatal("it does not go on after the leap")
+		}
+		files := g.current.Load().files
+		expectSameCounts(t, files[len(files)-1], newestFile(t, 0, newest))
+	})
 }
 
 func TestGatewaysAgreeAfterARestartWithTheClockSetBack(t *testing.T) {
@@ -252,7 +294,7 @@ func lastPlaylist(t *testing.T, chunks []*chunk.Chunk) (list map[int]listedSegme
 func TestAGatewayGivesNoNumberToTwoSegmentsWhenASplitHeals(t *testing.T) {
 	split{breaks: 1, unheard: true}.expectAgreement(t, 1)
 	moved, _ := split{breaks: 3, unheard: true}.sides(t)
-	newestFile(t, awaitedChunks, moved...)
+	lastPlaylist(t, moved)
 }
 
 func TestAGatewaysCountOfBreaksDoesNotFallWhenASplitHeals(t *testing.T) {
@@ -268,20 +310,22 @@ func TestAGatewaysTimestampsRiseWhenASplitHeals(t *testing.T) {
 	split{queue: 9 * media.Second}.expectAgreement(t, 0)
 }
 
-func TestATakeoverThatHearsOfTheLastCountsBeforeItsFirstChunkDoesNotLeap(t *testing.T) {
+func TestATakeoverThatHearsOfTheLastCountsBeforeItsFirstChunkLeapsOnlyOnce(t *testing.T) {
 	var first, backup media.Counter
 	last := counted(&first, 1, 100, noon, second(t, 0, true, func(c *media.Content) { c.Stretch = 1 }))
 	backup.Follow(last.Bytes(), last.Seq, noon)
 	backup.RiseAbove(last.Counts)
 	next := counted(&backup, 2, 101, noon, second(t, 1, true, func(c *media.Content) { c.Stretch = 1 }))
-	if next.Counts.Sequence != last.Counts.Sequence+1 {
-		t.Errorf("the counts went from %+v to %+v", last.Counts, next.Counts)
+	third := counted(&backup, 2, 102, noon, second(t, 2, true, func(c *media.Content) { c.Stretch = 1 }))
+	if third.Counts.Sequence != next.Counts.Sequence+1 || third.Counts.Stretch != last.Counts.Stretch+1 {
+		t.Errorf("the counts went from %+v to %+v and %+v", last.Counts, next.Counts, third.Counts)
 	}
 }
 
 func TestAPlainSplitHealsWithNoLeap(t *testing.T) {
 	_, stayed := split{}.sides(t)
-	if first, last := stayed[0].Counts, stayed[len(stayed)-1].Counts; last.Sequence-first.Sequence != last.Place-first.Place {
+	takeover := slices.IndexFunc(stayed, func(c *chunk.Chunk) bool { return !chunk.SameOrigin(c.Seq, stayed[0].Seq) })
+	if first, last := stayed[takeover].Counts, stayed[len(stayed)-1].Counts; last.Sequence-first.Sequence != last.Place-first.Place {
 		t.Errorf("the counts went from %+v to %+v", first, last)
 	}
 }

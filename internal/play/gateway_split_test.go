@@ -1,19 +1,88 @@
 package play
 
 import (
-	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"umbra/lab/knownbug"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 )
 
 func TestGatewaysOnTheTwoSidesOfASplitGiveNoNumberToTwoSegments(t *testing.T) {
-	const whileParted = 10
-	first, backup := split{}.sides(t)
-	one, other := newestFile(t, 0, first[:whileParted]...), newestFile(t, 0, backup[:whileParted]...)
-	var clash error
-	if one.number == other.number && one.name != other.name {
-		clash = fmt.Errorf("number %d is %s at one, and %s at the other", one.number, one.name, other.name)
+	for _, s := range []split{{}, {breaks: 1}, {breaks: 3, unheard: true}, {restarts: true}, {queue: 9 * media.Second}} {
+		moved, stayed := s.sides(t)
+		named := map[uint64]string{}
+		for _, chunks := range [][]*chunk.Chunk{moved, stayed} {
+			var maker fileMaker
+			for _, c := range chunks {
+				f, _, _ := maker.next(c)
+				if f == nil {
+					continue
+				}
+				if other, ok := named[f.number]; ok && other != f.name {
+					t.Errorf("in the split %+v, number %d is %s at one gateway, and %s at the other", s, f.number, other, f.name)
+				}
+				named[f.number] = f.name
+			}
+		}
 	}
-	knownbug.Open(t, "While both origins act, two gateways can list different segments under one number.", clash)
+}
+
+// takenOver returns a show whose last chunk is the backup's first, and no keyframe.
+func takenOver(t *testing.T) (chunks []*chunk.Chunk) {
+	var first, backup media.Numbering
+	var lineage media.Lineage
+	for i := range uint32(playlistLength + 1) {
+		data := second(t, uint64(i), i < playlistLength, func(c *media.Content) {
+			if c.Stretch = 1; i == playlistLength {
+				c.Follows = lineage
+			}
+			lineage = lineage.After(c.Video...)
+		})
+		if i == playlistLength {
+			return append(chunks, signedBy(&backup, 2, 100+i, noon, data))
+		}
+		chunks = append(chunks, signedBy(&first, 1, 100+i, noon, data))
+		backup.Follow(chunks[i].Bytes(), 100+i)
+	}
+	return chunks
+}
+
+func TestAGatewayBeginsAnewOnlyWhenALatePlayerHasTheOldPlaylistsEnd(t *testing.T) {
+	chunks := takenOver(t)
+	for _, late := range []time.Duration{liveTarget - time.Millisecond, holdBack - time.Second, time.Minute} {
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			for _, c := range chunks[:playlistLength] {
+				h.Chunk(c)
+			}
+			synctest.Wait()
+			old := slices.Clone(g.current.Load().files)
+			askGateway(g, "GET", "/live/"+old[0].name)
+			h.Chunk(chunks[playlistLength])
+			time.Sleep(late)
+			if stays := len(listedBy(g)) == playlistLength; stays != (late < holdBack) {
+				t.Errorf("after %v it lists %v", late, listedBy(g))
+			}
+			askGateway(g, "GET", "/live/"+old[len(old)-1].name)
+			if time.Sleep(2 * lookForPlayersEvery); len(listedBy(g)) != 1 {
+				t.Errorf("when the player has all, it lists %v", listedBy(g))
+			}
+		})
+	}
+}
+
+// VLC would start its decoder anew, and wait for a keyframe.
+func TestAGatewayMarksNoGapWhereOnlyTheNumbersLeap(t *testing.T) {
+	chunks := takenOver(t)
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		for _, c := range chunks {
+			h.Chunk(c)
+		}
+		if list := playlistFor(t, g, "VLC/3.0.21").Body.String(); strings.Count(list, "#EXTINF") != 1 || strings.Contains(list, "#EXT-X-DISCONTINUITY\n") {
+			t.Errorf("VLC gets\n%s", list)
+		}
+	})
 }

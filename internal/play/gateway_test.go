@@ -54,6 +54,7 @@ func TestGatewaysAgreeWheneverTheyStartedAndWhateverTheyMissed(t *testing.T) {
 			if seq >= 11 && seq != 16 {
 				hubs[1].Chunk(chunkOf(uint64(seq), data))
 			}
+			time.Sleep(time.Second)
 			synctest.Wait()
 			whole := listedBy(gateways[0])
 			for number, s := range listedBy(gateways[1]) {

@@ -94,7 +94,7 @@ func TestAGatewayGivesOnlyVLCSpacersBeforeAChangeOfSize(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		g.add(&v, chunkOf(uint64(1+i), mediatest.Chunk(t, media.Content{Settings: c.Settings, Video: c.Video[i*pictures:][:pictures]})))
+		g.add(t.Context(), &v, chunkOf(uint64(1+i), mediatest.Chunk(t, media.Content{Settings: c.Settings, Video: c.Video[i*pictures:][:pictures]})))
 	}
 	g.current.Store(&v)
 	for player, spaced := range map[string]bool{"VLC/3.0": true, "libmpv": false} {

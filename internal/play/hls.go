@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"umbra/internal/stream/media"
@@ -24,8 +22,8 @@ const (
 	blockingWait = 3 * liveTarget
 	// outageWait is how long other requests wait for a new segment, before they get the playlist as it is.
 	outageWait = 3 * time.Second
-	// After an outage of longOutage, players that would soon give up are kept waiting instead. They get a byte every keepWaiting.
-	longOutage, keepWaiting = time.Minute, 5 * time.Second
+	// After an outage of longOutage, players that would soon give up are kept waiting instead.
+	longOutage = time.Minute
 	// furthestAhead is how far beyond the last segment a blocking reload may ask.
 	furthestAhead = 2
 )
@@ -87,8 +85,8 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		view = h.awaitMargin(r.Context(), cache)
 	}
 	switch {
-	case !req.blocking && !req.forPage && view.wouldEndPlayer(r.UserAgent()):
-		h.holdPlayer(w, r, view)
+	case !req.blocking && !req.forPage && view.wouldEndPlayer(r):
+		h.holdForPicture(w, r, view)
 	case len(view.files) == 0:
 		unavailable(w, whyEmpty(view.problem, view.at.playerState()))
 	case strict && !view.files.reaches(req.wanted) && !view.ended():
@@ -99,48 +97,39 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 }
 
 // wouldEndPlayer reports whether a player would give up for want of pictures that may yet come.
-func (v view) wouldEndPlayer(userAgent string) bool {
+func (v view) wouldEndPlayer(r *http.Request) bool {
+	userAgent := r.UserAgent()
 	if v.ended() || v.problem != nil {
 		return false
 	} else if len(v.files) == 0 {
 		return usesFFmpeg(userAgent) || isVLC(userAgent)
 	}
-	return usesFFmpeg(userAgent) && time.Since(v.files.last().came) > longOutage
+	last := v.files.last()
+	return usesFFmpeg(userAgent) && time.Since(last.came) > longOutage || last.fetchers.waitsForNext(r, last.came)
 }
 
-// holdPlayer begins the playlist, and sends the rest when there is a new picture. Blank lines meanwhile keep the player's own timeout from passing.
-func (h *Hub) holdPlayer(w http.ResponseWriter, r *http.Request, v view) {
+// holdForPicture answers when there is a newer picture than the view has.
+func (h *Hub) holdForPicture(w http.ResponseWriter, r *http.Request, v view) {
 	var wanted uint64
 	if len(v.files) > 0 {
 		wanted = v.files.last().number + 1
 	}
-	setHeaders(w, playlistType, noCaching)
-	control := http.NewResponseController(w)
-	send := func(text string) bool {
-		control.SetWriteDeadline(time.Now().Add(writeLimit))
-		_, err := io.WriteString(w, text)
-		return err == nil && control.Flush() == nil && r.Context().Err() == nil
-	}
-	waiting := func() bool { return !v.files.reaches(wanted) && !v.ended() && v.problem == nil }
-	for text := playlistStart; waiting(); text = "\n" {
-		if !send(text) {
-			return
+	holdPlayer(w, r, func(ctx context.Context) []byte {
+		for ; !v.files.reaches(wanted) && !v.ended() && v.problem == nil; v = h.hlsCacheFor(r).view() {
+			if err := h.wait(ctx, v.at); err == errClosed {
+				break
+			} else if err != nil {
+				return nil
+			}
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), keepWaiting)
-		var err error
-		for ; err == nil && waiting(); v = h.hlsCacheFor(r).view() {
-			err = h.wait(ctx, v.at)
+		if isOpenedByMPV(r) {
+			v = h.awaitMargin(r.Context(), h.hlsCacheFor(r))
 		}
-		if cancel(); err == errClosed {
-			break
+		if len(v.files) == 0 {
+			return []byte(playlistStart)
 		}
-	}
-	if isOpenedByMPV(r) {
-		v = h.awaitMargin(r.Context(), h.hlsCacheFor(r))
-	}
-	if len(v.files) > 0 {
-		send(strings.TrimPrefix(string(v.playlist(false).text()), playlistStart))
-	}
+		return v.playlist(false).text()
+	})
 }
 
 func (v view) playlist(forPage bool) playlist {
@@ -181,6 +170,7 @@ func (c *segmentCache) serveFile(w http.ResponseWriter, r *http.Request) {
 				serveMP4(w, r, f.settings.Init)
 				return
 			} else if !isInit && f.number == number {
+				f.fetchers.note(r)
 				serveSegment(w, r, f.partFor(r.UserAgent()), f.number)
 				return
 			}

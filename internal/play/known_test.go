@@ -3,7 +3,6 @@ package play
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,16 +10,6 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/lab/knownbug"
 )
-
-func TestGatewaysAgreeThoughTheOriginNeverLeaps(t *testing.T) {
-	runs := restarts(t, func(*media.Counter) media.Counter { return media.Counter{} }) // no viewer's word reaches it
-	stayed, joined := newestFile(t, awaitedChunks, slices.Concat(runs[:2]...)...), newestFile(t, 0, runs[1]...)
-	var seen error
-	if stayed.number != joined.number {
-		seen = fmt.Errorf("one gateway's segment %d is the other's %d", stayed.number, joined.number)
-	}
-	knownbug.Open(t, "If an origin's segment numbers fall back and no viewer tells it within ten chunks, gateways that start later number the segments differently.", seen)
-}
 
 func TestAPlayerLeavesALongExposureSoonAfterACut(t *testing.T) {
 	const cut = 2

@@ -23,7 +23,7 @@ const (
 	keptFiles = 2 * (longestPlaylist + 2*liveTarget)
 )
 
-// liveFile is a media segment of the live playlist. It is immutable.
+// liveFile is a media segment of the live playlist. It is immutable, but for fetchers.
 type liveFile struct {
 	// number has no holes, since players stick on a missing segment. So it is not the chunk's.
 	number        uint64
@@ -37,6 +37,7 @@ type liveFile struct {
 	came          time.Time     // when its chunk reached this viewer
 	start, length time.Duration // start is the sum of the lengths before it
 	part          *media.Segment
+	fetchers      fetchers
 }
 
 // liveList is the recent files, oldest first.

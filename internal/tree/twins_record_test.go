@@ -14,6 +14,7 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/tree"
 	"umbra/internal/tree/failover"
 )
 
@@ -254,5 +255,19 @@ func TestAnOriginHearsOfTheCountsThatGatewaysHaveHad(t *testing.T) {
 	w.run(3 * time.Second)
 	if got := w.first.counter.counts; got != high {
 		t.Errorf("an origin that has lost its disk has %+v", got)
+	}
+}
+
+// A gateway that has its place asks the origin nothing else.
+func TestAnOriginHearsOfTheCountsThatAGatewayShowsIt(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	gateway := w.watch(1)[0].Node.(cuttable).Node.(*tree.Viewer)
+	for picture := range chunk.Pictures {
+		high := chunk.Counts{Sequence: 9000 + uint32(picture), Stretch: 90, Timestamp: time.Hour}
+		gateway.TellPlayed(w.now, picture.Signer(chunk.Signer{Key: broadcastKey}).Chunk(chunk.Header{Seq: 1, Counts: high}, nil).SignedHeader())
+		if w.run(time.Second); w.first.counter.counts != high {
+			t.Errorf("after word of the %s picture, the origin has %+v", picture, w.first.counter.counts)
+		}
 	}
 }

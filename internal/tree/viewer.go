@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/building"
 	"umbra/internal/tree/local"
@@ -161,6 +162,13 @@ func (v *Viewer) SetOrigins(addrs []netip.AddrPort) {
 func (v *Viewer) AddEntries(addrs []netip.AddrPort) {
 	v.up.AddEntries(addrs)
 	v.screen.AddEntries(addrs)
+}
+
+// TellPlayed is for a gateway that has listed a chunk with higher counts than the stream now has. The origin then leaps above them.
+func (v *Viewer) TellPlayed(now unit.Instant, played chunk.SignedHeader) {
+	if !v.done {
+		v.up.TellPlayed(now, played)
+	}
 }
 
 // Parent implements Node.

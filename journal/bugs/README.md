@@ -40,6 +40,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With keyframes over 30 s apart, the small picture stood still](rare-keyframes-still-small-picture.md)
 - [B-frames with no decoding times were shown at wrong times](b-frames-without-decoding-times.md)
 - [During a split, two gateways list different segments under one number](gateways-differ-during-a-split.md)
+- [Gateways numbered a segment differently when the origin's numbers had fallen](gateway-lifts-numbers-alone.md)
+- [ffmpeg 6 quit HLS with 0 when the encoder restarted](ffmpeg-6-quits-hls.md)
 - [With nothing cached, nginx answered 504 while the origin was away](nginx-cold-cache-times-out.md)
 - [After a gap that only its gateway had, VLC stayed half a minute behind](gateways-own-gap-delays-vlc.md)
 - [`also_from` lacked a parent that had just closed the connection](lost-parent-not-named.md)

@@ -1,24 +1,36 @@
-# During a split, two gateways list different segments under one number
+# During a split, two gateways listed different segments under one number
 
-**Found by** an outside test of the whole system, in 2 of 6 later runs too. **It is partly open.**
+**Found by** an outside test of the whole system, in about two runs of three.
 
-**How it showed.** Two gateways followed different origins for some seconds. The documented nginx asked them in turn, so its players would change sides at every reload.
+**How it showed.** Two gateways followed different origins for some seconds, in a split or as the first origin took the show back. One number then stood for two segments, at times from two telescopes.
 
-**Cause.** A backup that takes over goes on with the first origin's numbers, so that [players lose nothing](gateway-skips-at-takeover.md). The first origin may still be using them.
+**Cause.** A backup that took over went on with the first origin's numbers, so that [players lost nothing](gateway-skips-at-takeover.md). The first origin might still be using them. An origin that signed a second again under a new epoch also used its number again.
 
-**What was fixed.** The recipe stays with one gateway until that fails. With two that both answer, a player was moved 20 times in 20 reloads, and now never (TestNginxDoesNotMixTwoGatewaysThatBothAnswer).
+**Why the numbers must leap.** Take the last number N that both origins know. To each origin, a split looks the same as the other's death, and a playlist can have no hole. So at most one of them may list N+1, and after the other's death the playlist must begin anew.
 
-**Why the rest stays.** Take the last number N that both origins know. To each origin, a split looks the same as the other's death. If the backup has died, the first must list N+1, or every pause of the backup would interrupt players.
-If the first has died, the backup must list N+1 too, since a playlist can have no hole. So in a split both do, and their pictures can differ. A gateway that refused instead would also refuse after those deaths.
+**Fix.** A run's numbers begin at twice the time in seconds, plus a multiple of 65,536 that is even for the first origin and odd for the backup. So neither needs to hear of the other. A second that is signed again gets the next number.
 
-**What was tried.** A build let the backup leap by 65,536 at a takeover, and let the gateway go on without a keyframe. The playlist then begins anew, and players lose what they had yet to fetch.
-These are the seconds that they skipped when the first origin was killed, in three runs each with a keyframe every 4 s.
+An earlier build with such a leap was dropped, because players lost what they had yet to fetch. Three changes make up for that:
 
-| Numbers at a takeover | mpv | VLC |
+| Change | What it mends |
+| --- | --- |
+| The old playlist stays for 2 s, and until its last segment has been fetched, for at most 6 s. With no players it does not wait. | ffmpeg and mpv lost up to 1.1 s, and now lose nothing. |
+| A leap of the numbers alone is not marked for VLC. | VLC started its decoder anew twice, and lost up to 5.5 s. |
+| umbra's page lifts its limit on latency while hls.js takes the playlist to be hours ahead. | It dropped the 5 s that it had in hand, and could stand for 9 s. |
+
+**Cost.** These are the seconds that players left out behind the documented nginx when the first origin was killed, in four runs each with a keyframe every 4 s.
+
+| Player | Before | Now |
 | --- | --- | --- |
-| Go on | 0, 0, 0 | 1.2, 1.2, 1.2 |
-| Leap | 1.1, 1.0, 0 | 2.1, 1.1, 4.2 |
+| ffmpeg, mpv | 0 | 0 |
+| umbra's page | 0 | 0 to 0.1 |
+| VLC | 1.1 to 1.2 | 1.2 to 4.2, or 1.7 to 2.1 with a keyframe every 2 s |
 
-That breaks the promise about a takeover, which is one fault, for the sake of a gateway's failure during a split, which is two. A player that was moved to the side with the lower numbers would also stand still. The build was dropped.
+VLC runs dry while the old playlist stays, and its pictures are then damaged up to the next keyframe. hls.js with its default settings left out 2 or 3 s in 3 runs of 12 on an overloaded machine. Apple's player was not tried.
 
-**Test.** TestGatewaysOnTheTwoSidesOfASplitGiveNoNumberToTwoSegments is expected to fail.
+After a takeover, the time alone no longer makes the numbers rise. An origin that knows nothing of the other's must be [told by a viewer or a gateway](gateway-lifts-numbers-alone.md).
+A player that is moved to the side with the lower numbers stands still until the split is over. Each takeover uses up to 131,072 numbers, of over 2,000 million.
+One origin can still reach numbers that the other has used, but only in a split of over nine hours, or if it restarts in a split when the other's run is 18 hours old to within a few minutes.
+
+**Tests.** TestNoTwoChunksGetOneSequence, TestGatewaysOnTheTwoSidesOfASplitGiveNoNumberToTwoSegments, TestAGatewayBeginsAnewOnlyWhenALatePlayerHasTheOldPlaylistsEnd, TestAGatewayMarksNoGapWhereOnlyTheNumbersLeap and TestAGatewaysPageKeepsWhatItHasInHandAtATakeover.
+TestAGatewaysPlayerLosesNoFrameAtATakeover passes unchanged.

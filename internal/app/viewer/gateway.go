@@ -6,10 +6,12 @@ import (
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/httpapi"
+	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/ownaddr"
 	"umbra/internal/play"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
 )
 
 var gatewayPort = daemon.Port{Flag: "gateway", Host: "127.0.0.1"}
@@ -44,7 +46,7 @@ func (v *viewer) gatewaysSmallSink() playout.Sink {
 const originSilence = 2 * time.Second
 
 // watchForOutages tells a stopped show from a fault of the gateway's own line: the origin is silent, and other peers are not.
-// It tells a late source from a late gateway too: the origin's slices come in time.
+// It tells a late source from a late gateway too: the origin's slices come in time. And it tells an origin whose counts have fallen.
 func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway) {
 	for heard := uint64(0); wait.For(ctx, time.Second); {
 		s := v.Peer.Status()
@@ -53,6 +55,9 @@ func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway) {
 		}
 		if s.OriginNow != 0 && s.OriginNow.Sub(s.SignedAt) < originSilence {
 			gateway.NoteCurrent()
+		}
+		if listed := gateway.AboveStream(); listed != nil {
+			v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) { node.TellPlayed(now, listed) })
 		}
 		heard = s.Datagrams.Received
 	}

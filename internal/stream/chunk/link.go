@@ -35,14 +35,14 @@ type Counts struct {
 }
 
 // Clears reports whether a player that has had another run's counts can go on with the run that has c.
-// If both number the source alike, the other may be some chunks ahead: viewers pass over those.
+// The other may be some places ahead in the same source: viewers pass over those chunks.
 func (c Counts) Clears(other Counts) bool {
 	const mostAhead = 16
 	var ahead uint32
-	if c.Sequence-c.Place == other.Sequence-other.Place && other.Place-c.Place <= mostAhead {
+	if other.Place-c.Place <= mostAhead {
 		ahead = other.Place - c.Place
 	}
-	return c.Stretch >= other.Stretch && c.Sequence+ahead >= other.Sequence && c.Timestamp+time.Duration(ahead+1)*usualLength >= other.Timestamp
+	return c.Stretch >= other.Stretch && c.Sequence >= other.Sequence && c.Timestamp+time.Duration(ahead+1)*usualLength >= other.Timestamp
 }
 
 const countsSize = 3*4 + 8

@@ -6,17 +6,17 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
-// leapBy is how many segments, and seconds, a leap goes beyond another run's counts. That run may be making more meanwhile.
+// leapBy is how many seconds a leap goes beyond another run's timestamp. That run may be making more meanwhile.
 const leapBy = 2
 
-// Counter gives an origin's chunks all three counts that HLS players go by. When it hears that another
-// run has used higher ones, it leaps above them at the next keyframe, and marks that chunk as a break.
+// Counter gives an origin's chunks all three counts that HLS players go by. When it hears that another run has used higher ones,
+// it leaps above them. The segment's number leaps at the next chunk. The other two wait for a keyframe, and that chunk is marked as a break.
 type Counter struct {
 	Numbering Numbering
 	Timeline  Timeline
 
-	floor chunk.Counts // the other run's, until the next keyframe
-	leaps bool         // the timeline has leapt, and the numbers have yet to
+	floor chunk.Counts // the other run's count of breaks and timestamp, until the next keyframe
+	leaps bool         // the timeline has leapt, and the count of breaks has yet to
 }
 
 // Counts returns those of the newest chunk that this origin has labelled, or zero.
@@ -32,7 +32,8 @@ func (c *Counter) Counts() chunk.Counts {
 func (c *Counter) RiseAbove(other chunk.Counts) {
 	if other.Sequence < noRoom && !c.Counts().Clears(other) {
 		f := c.floor
-		c.floor = chunk.Counts{Place: other.Place, Sequence: max(f.Sequence, other.Sequence), Stretch: max(f.Stretch, other.Stretch), Timestamp: max(f.Timestamp, other.Timestamp)}
+		c.floor = chunk.Counts{Place: other.Place, Stretch: max(f.Stretch, other.Stretch), Timestamp: max(f.Timestamp, other.Timestamp)}
+		c.Numbering.taken = max(c.Numbering.taken, other.Sequence)
 	}
 }
 
@@ -45,7 +46,7 @@ func (c *Counter) Follow(data []byte, seq uint64, now time.Time) {
 // Retime is that of Timeline.
 func (c *Counter) Retime(part []byte, first bool, seq uint64, now time.Time) []byte {
 	takesOver := c.Numbering.other.sequence != 0 // its first chunk goes on from the other origin's counts, which may well do
-	if c.floor.Sequence != 0 && !takesOver && first && startsWithKeyframe(part) {
+	if c.floor != (chunk.Counts{}) && !takesOver && first && startsWithKeyframe(part) {
 		if c.leaps || !c.Counts().Clears(c.floor) {
 			c.leaps, c.Timeline.least = true, TicksOf(c.floor.Timestamp)+leapBy*Second
 		} else {
@@ -58,7 +59,7 @@ func (c *Counter) Retime(part []byte, first bool, seq uint64, now time.Time) []b
 // Label is that of Numbering. It comes after Retime.
 func (c *Counter) Label(start []byte, seq uint64, began time.Time) []byte {
 	if c.leaps && startsWithKeyframe(start) {
-		c.Numbering.least = Counts{Stretch: c.floor.Stretch + 1, Sequence: c.floor.Sequence + leapBy}
+		c.Numbering.leastStretch = c.floor.Stretch + 1
 		c.floor, c.leaps = chunk.Counts{}, false
 	}
 	return c.Numbering.Label(start, chunk.EpochOf(seq), chunk.PlaceOf(seq), began)

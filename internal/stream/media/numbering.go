@@ -41,9 +41,11 @@ func cutCount(data []byte, mark string) (count uint32, rest []byte) {
 	return 0, data
 }
 
-// Numbering gives chunks the two counts that every gateway lists them under. A run that takes over at the next place goes on
-// with the other origin's, and one that follows this origin's own last chunk with that one's. Any other starts both from the time of its first chunk, so they rise across restarts,
-// or above Newest if the clock is behind that.
+// Numbering gives chunks the two counts that every gateway lists them under.
+//
+// No two chunks get one Sequence, even from two origins that act at once and hear nothing of each other: see ownSequence.
+// A run that follows this origin's own last chunk goes on with that one's counts, and one that takes over at the next place with the other origin's Stretch.
+// Any other starts both from the time of its first chunk, so they rise across restarts, or above Newest if the clock is behind that.
 type Numbering struct {
 	// Newest is what the last chunk had, at either origin. After a restart it may be up to CountsKeptEvery segments old.
 	Newest Counts
@@ -55,7 +57,9 @@ type Numbering struct {
 	// bridging says that the run has gone on from the other origin's pictures or after a gap, and has had no keyframe since.
 	// That one counts as a break, since the timeline leaps there.
 	bridging bool
-	least    Counts // unless it is zero, the next chunk is a break and has no less
+	// leastStretch, unless it is zero, makes the next chunk a break that has no less.
+	leastStretch uint32
+	taken        uint32 // the highest Sequence of another run that this origin has heard of since its last chunk
 }
 
 // Counts are a chunk's Content.Stretch and Content.Sequence.
@@ -70,11 +74,32 @@ const CountsKeptEvery = 15
 // noRoom is the count from which there is too little room to go on above it.
 const noRoom = 1<<31 - 1<<22
 
+// band is how far apart the two origins' numbers begin. It is 18 hours of segments.
+const band = 1 << 16
+
+// ownSequence returns the number, no lower than least, at which a run may begin at the given time. That is FirstSequence and a whole
+// number of bands, which is even for the first origin and odd for the backup. So a run is above the earlier ones in its band, since
+// FirstSequence rises faster than they do, and far from any that the other origin begins at about that time.
+func ownSequence(run uint32, began time.Time, least uint32) uint32 {
+	first := FirstSequence(began) + (run+1)%2*band
+	if first < least && least < noRoom {
+		first += (least - first + 2*band - 1) / (2 * band) * (2 * band)
+	}
+	return first
+}
+
+// clearOf returns the least number that leaves another run room to go on from the given one.
+func clearOf(sequence uint32) uint32 { return sequence + band/2 }
+
 // first returns the counts of a run that begins at the given time, and continues no other.
-func (n *Numbering) first(began time.Time) Counts {
-	first := Counts{FirstStretch(began), FirstSequence(began)}
-	if last := n.Newest; first.Sequence < last.Sequence && last.Sequence < noRoom {
-		first = Counts{max(first.Stretch, last.Stretch+2*CountsKeptEvery), last.Sequence + 2*CountsKeptEvery}
+func (n *Numbering) first(run uint32, began time.Time) Counts {
+	least := n.Newest.Sequence + CountsKeptEvery
+	if n.taken != 0 {
+		least = max(least, clearOf(n.taken))
+	}
+	first := Counts{FirstStretch(began), ownSequence(run, began, least)}
+	if last := n.Newest; FirstSequence(began) < last.Sequence && last.Sequence < noRoom {
+		first.Stretch = max(first.Stretch, last.Stretch+2*CountsKeptEvery)
 	}
 	return first
 }
@@ -101,7 +126,7 @@ func cutCounts(start []byte) (head []byte, c counts, rest []byte) {
 func (n *Numbering) Follow(chunk []byte, place uint32) {
 	_, n.other, _ = cutCounts(chunk)
 	if n.other.place = place; n.other.sequence != 0 {
-		n.Newest = Counts{n.other.stretch, n.other.sequence}
+		n.Newest, n.taken = Counts{n.other.stretch, n.other.sequence}, max(n.taken, n.other.sequence)
 	}
 }
 
@@ -112,27 +137,31 @@ func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []by
 	if head == nil || source.sequence != 0 {
 		return start
 	}
-	least := n.least
 	if n.run != 0 && n.other.sequence == 0 && n.place+1-place <= placesApart {
-		n.run = run // it may have moved above a rival, and goes on from one of its own last chunks
+		// It may have moved above a rival, and goes on from one of its own last chunks. A second that it signs again gets a new number.
+		n.run, n.sequence = run, n.Newest.Sequence+1-place
 	}
-	if o := n.other; run != n.run && o.sequence != 0 && place+placesApart-o.place <= 2*placesApart {
-		*n = Numbering{run: run, stretch: o.stretch - source.stretch, sequence: o.sequence - o.place, bridging: true}
-	} else if run != n.run {
-		first := n.first(began)
-		*n = Numbering{run: run, stretch: first.Stretch - source.stretch, sequence: first.Sequence - place}
+	if o := n.other; run != n.run {
+		first := n.first(run, began)
+		if n.bridging = o.sequence != 0 && place+placesApart-o.place <= 2*placesApart; n.bridging {
+			first.Stretch = o.stretch
+		}
+		n.run, n.stretch, n.sequence, n.other = run, first.Stretch-source.stretch, first.Sequence-place, counts{}
 	} else if place > n.place+1 {
 		n.bridging = true
 	}
+	if n.taken != 0 && n.sequence+place <= n.taken {
+		n.sequence = ownSequence(run, began, clearOf(n.taken)) - place
+	}
 	head = bytes.Clone(head)
-	if least.Sequence != 0 {
-		n.stretch = max(n.stretch+source.stretch+1, least.Stretch) - source.stretch
-		n.sequence = max(n.sequence+place, least.Sequence) - place
-		n.least, n.bridging = Counts{}, false
+	if n.leastStretch != 0 {
+		n.stretch = max(n.stretch+source.stretch+1, n.leastStretch) - source.stretch
+		n.bridging = false
 		head[len(head)-1] |= flagBreak
 	} else if n.bridging && startsWithKeyframe(start) {
 		n.stretch, n.bridging = n.stretch+1, false
 	}
 	n.place, n.Newest = place, Counts{n.stretch + source.stretch, n.sequence + place}
+	n.leastStretch, n.taken = 0, 0
 	return append(WithCounts(head, n.Newest.Stretch, n.Newest.Sequence), rest...)
 }

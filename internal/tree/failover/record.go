@@ -61,7 +61,7 @@ func (b *Broadcaster) hearCounts(now unit.Instant, played chunk.SignedHeader) {
 		return
 	}
 	affordable := mayCheck(now, &b.partner.checks)
-	if affordable && played.Verify(b.cfg.Verifier) == nil {
+	if affordable && (played.Verify(b.cfg.Verifier) == nil || played.Verify(chunk.Small.Verifier(b.cfg.Verifier)) == nil) {
 		b.heardCounts = played.Counts()
 		b.cfg.Counter.RiseAbove(b.heardCounts)
 	}

@@ -57,6 +57,18 @@ function limitLevels(hls) {
   Object.defineProperty(hls, "autoLevelCapping", { get: () => (!saving.on && canTakeFull() ? ANY : ONLY_SMALL), set() {} });
 }
 
+/**
+ * Has hls.js skip ahead when it has fallen behind, but not at a takeover. The segments' numbers leap there,
+ * and until it has loaded one of them hls.js takes the playlist to be hours ahead.
+ * @param {Hls} hls
+ * @param {HTMLVideoElement} video
+ */
+function limitLatency(hls, video) {
+  const [MOST_TARGETS, LEAST_LEAP_S] = [6, 3600];
+  const hasLeapt = () => (hls.latestLevelDetails?.fragments[0]?.start ?? 0) - video.currentTime > LEAST_LEAP_S;
+  Object.defineProperty(hls.config, "liveMaxLatencyDurationCount", { get: () => (hasLeapt() ? Infinity : MOST_TARGETS) });
+}
+
 export class GatewayPicture extends Picture {
   #playlist;
   #looking;
@@ -76,7 +88,7 @@ export class GatewayPicture extends Picture {
   /** @param {HTMLVideoElement} video @param {string} playlist */
   constructor(video, playlist) {
     // hls.js weighs each download by the time that it took. With its usual memory, small segments would need most of a minute to show a fast line.
-    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6, liveDurationInfinity: true, abrEwmaFastLive: 1, abrEwmaSlowLive: 2 });
+    super(video, { liveSyncDurationCount: 3, liveDurationInfinity: true, abrEwmaFastLive: 1, abrEwmaSlowLive: 2 });
     this.#playlist = playlist;
     this.#looking = setInterval(() => this.#look(), LOOK_EVERY_MS);
     saving.addEventListener("change", this.#followSaving);
@@ -155,6 +167,7 @@ export class GatewayPicture extends Picture {
     [this.#listed, this.#standing, this.#hasSmall] = ["", 0, both.includes(SMALL)];
     const chosen = saving.on && !Hls.isSupported() ? SMALL : BOTH;
     this.load(this.#hasSmall ? this.#beside(chosen) : this.#playlist);
+    if (this.hls) limitLatency(this.hls, this.video);
     if (this.hls && this.#hasSmall) limitLevels(this.hls);
   }
 

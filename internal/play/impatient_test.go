@@ -1,0 +1,75 @@
+package play
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
+)
+
+// asFFmpeg asks as ffmpeg does, or as a cache does for it.
+func asFFmpeg(server http.Handler, path string, throughCache bool) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
+	if r.Header.Set("User-Agent", "Lavf/60.16.100"); !throughCache {
+		r.Header.Set("Range", "bytes=0-")
+	}
+	server.ServeHTTP(w, r)
+	return w
+}
+
+// reloadsWhileAway has the encoder stay away for a while, and returns how many of ffmpeg's reloads have nothing new.
+func reloadsWhileAway(t *testing.T, atGateway, throughCache bool, away time.Duration) (inVain int) {
+	data := second(t, 1, true, func(c *media.Content) { c.Break = true })
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		var server http.Handler = g
+		if mux := http.NewServeMux(); !atGateway {
+			h.Register(mux)
+			server = mux
+		}
+		end := func() (int, string) {
+			_, first, listed, _, _ := parsePlaylist(asFFmpeg(server, "/live.m3u8", throughCache).Body.String())
+			return first + len(listed), listed[len(listed)-1].uri
+		}
+		h.Chunk(chunkOf(1, data))
+		synctest.Wait()
+		time.Sleep(overdue)
+		began := time.Now()
+		had, last := end()
+		if again, _ := end(); again != had || time.Since(began) > 0 {
+			t.Error("a player that has a segment to fetch is kept waiting")
+		}
+		asFFmpeg(server, "/"+last, throughCache)
+		time.AfterFunc(2*time.Second, func() { h.State(playout.SourceIdle) })
+		time.AfterFunc(away, func() { h.State(playout.Live); h.Chunk(chunkOf(2, data)) })
+		for now, _ := end(); now == had; now, _ = end() {
+			inVain++
+			time.Sleep(liveTarget / 2)
+		}
+	})
+	return inVain
+}
+
+// ffmpeg 6.1 quits after two.
+func TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway(t *testing.T) {
+	for _, atGateway := range []bool{false, true} {
+		for _, away := range []time.Duration{3 * time.Second, time.Hour} {
+			if inVain := reloadsWhileAway(t, atGateway, false, away); inVain > 0 {
+				t.Errorf("in %v, %d had nothing new (at a gateway: %v)", away, inVain, atGateway)
+			}
+		}
+	}
+}
+
+func TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache(t *testing.T) {
+	var seen error
+	if inVain := reloadsWhileAway(t, true, true, 5*time.Second); inVain >= 2 {
+		seen = fmt.Errorf("%d reloads had nothing new", inVain)
+	}
+	knownbug.Open(t, "Behind a cache, ffmpeg 6 quits HLS with 0 when the encoder restarts or the backup takes over.", seen)
+}

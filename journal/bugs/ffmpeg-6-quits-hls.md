@@ -1,0 +1,16 @@
+# ffmpeg 6 quit HLS with 0 when the encoder restarted
+
+**Found by** an outside test of players.
+
+**How it showed.** The encoder was away for 1 s or more. ffmpeg 6.1 on `/live.m3u8` exited with 0, as if the show had ended, at a viewer and at a gateway.
+
+**Cause.** Its default is `-max_reload 3`, so it gives up after two reloads with nothing new. umbra kept ffmpeg waiting only after an outage of a minute, and a gateway never did.
+
+**Fix.** A viewer or a gateway notes which ffmpeg or mpv has fetched each segment. One that has the last gets its next playlist only when there is a new segment, and blank lines meanwhile. One that has more to fetch is answered at once.
+
+**What stays.** A cache answers a reload without asking the gateway, so only the playlist's text could slow the player. Its target duration would have to grow before the second reload, which is within 2 s of the last segment. Every ffmpeg and mpv would then stand still for that long at each late chunk.
+If the cache passed those requests on, each player would hold one of the gateway's 1,024 connections. So behind a cache ffmpeg 6 still needs `-max_reload 1000`.
+
+**Test.** TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway, and TestAnImpatientFFmpegOutlastsARestartOfTheEncoder with ffmpeg. TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache is expected to fail.
+
+**Cost.** A waiting player holds a connection.
