@@ -3,6 +3,7 @@ package decision
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 // A decision of offAirKind is dated by a reopening, and its value is the date of the End that this took back.
+// One that is dated before that End is only a bound: see boundOf.
 // Where a decision's At had to be later than its date, the value goes on with the difference: an End's with its own, and the other with both.
 // Either value may end with the clock that gave its dates.
 const endKind, offAirKind = "end", "off-air"
@@ -101,11 +103,28 @@ func (s Set) OffAir() (stretches offair.Stretches) {
 	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {
 		stretches = append(stretches, openStretch(s.Get(End)))
 	}
+	var bounds []int
 	for _, d := range s.all {
-		if d.Key.Kind() == offAirKind {
-			stretches = append(stretches, closedStretch(d))
+		if d.Key.Kind() != offAirKind {
+			continue
+		}
+		off := closedStretch(d)
+		if d.At < off.Version() {
+			bounds = append(bounds, len(stretches))
+		}
+		stretches = append(stretches, off)
+	}
+	if len(bounds) == 0 {
+		return stretches
+	}
+	for _, i := range bounds { // whoever made it may have had only some of the later ends
+		for _, later := range stretches {
+			if later.From > stretches[i].From {
+				stretches[i].To = min(stretches[i].To, later.From)
+			}
 		}
 	}
+	slices.SortStableFunc(stretches, func(a, b offair.Stretch) int { return cmp.Compare(b.Version(), a.Version()) })
 	return stretches
 }
 
@@ -156,7 +175,7 @@ func (s Set) aroundMissingEnd() offair.Stretches {
 			continue
 		}
 		switch off := closedStretch(d); {
-		case d.At < shown.At:
+		case max(d.At, off.To) < shown.At:
 			reopened = cmp.Or(reopened, off.To) // the latest comes first
 		case off.Version() > shown.At:
 			around.To = off.From
@@ -242,9 +261,7 @@ func (s Set) WithoutKnownEnd(now unit.Instant) Set {
 	if known := s.OffAir(); len(known) > 0 && known[0].To == unit.Never {
 		off := s.guessed(known[0])
 		off.To, off.Clock = now, 0
-		stretch := s.nextStretch(now, off)
-		stretch.Basis = Assumed // the true reopening may have come earlier
-		more = append(more, stretch)
+		more = append(more, boundOf(off)) // the true reopening may have come earlier
 	}
 	return s.Merge(more...)
 }
@@ -266,7 +283,14 @@ func (s Set) KeepingEndOf(earlier Set, now unit.Instant) Set {
 		return s
 	}
 	stood[0].To = to
-	return s.Merge(s.nextStretch(to, stood[0]))
+	return s.Merge(boundOf(stood[0])) // or the set may only lack the true stretch so far
+}
+
+// boundOf returns a decision that records a stretch which was over by its To at the latest. It is dated before the end itself,
+// and the earlier the longer it is. So it gives way to the record of the reopening, and to a closer bound.
+func boundOf(off offair.Stretch) Decision {
+	length := max(0, off.To.Sub(off.From))
+	return Set{}.nextStretch(off.Version()-1-unit.Instant(length/time.Millisecond), off)
 }
 
 // nextStretch returns a decision that records a stretch which is over.

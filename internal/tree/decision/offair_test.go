@@ -3,6 +3,7 @@ package decision
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
@@ -63,6 +64,28 @@ func TestAnEndThatOnlyASliceShowsStaysUndatedUntilItComes(t *testing.T) {
 	} {
 		if got := c.set.Undated(); !slices.Equal(got, c.want) {
 			t.Errorf("if %s, the undated time is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// The first page of a beacon has the newest end, and the record of the break before it comes on a later one.
+func TestAnOriginThatWasOffSinceAnEndTakesNoLaterShowForOffAir(t *testing.T) {
+	at := func(second time.Duration) unit.Instant { return unit.Instant(1e18).Add(second * time.Second) }
+	here := Set{}.WithEndOn(7, at(10), true)
+	for name, c := range map[string]struct {
+		there Set
+		over  unit.Instant
+	}{
+		"on the console":        {here.WithEndOn(7, at(20), false), at(20)},
+		"with a flag":           {here.WithoutKnownEnd(at(20)), at(20)},
+		"with a flag, twice":    {here.WithoutKnownEnd(at(20)).Merge(here.WithoutKnownEnd(at(50)).All()...), at(20)},
+		"after a second ending": {Set{}.WithEndOn(7, at(15), true).WithEndOn(7, at(20), false), at(15)},
+	} {
+		there := c.there.WithEndOn(7, at(90), true)
+		got := here.Merge(there.Get(End)).KeepingEndOf(here, at(100)).Merge(there.All()...)
+		logged := slices.DeleteFunc(slices.Clone(got.All()), func(d Decision) bool { return d.Basis != Decided })
+		if off := WholeLog(logged).OffAir(); off[len(off)-1].From != at(10) || off[len(off)-1].To != c.over {
+			t.Errorf("if it was reopened %s, the times off air are %v", name, off)
 		}
 	}
 }
