@@ -20,6 +20,7 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
@@ -115,6 +116,7 @@ type spool struct {
 	unread  map[string]error // files that gave a read error, or are of another version
 	damaged map[string]bool  // chunks whose files were damaged or never written, and that no keeper has supplied
 	marked  map[string]bool  // chunks that have a file with markSuffix
+	late    map[string]bool  // chunks of this run that were never broadcast, and that a sender keeps until they are archived
 }
 
 // openSpool queues the chunks that an earlier run left.
@@ -122,7 +124,7 @@ func openSpool(fsys *writeback.FS) (*spool, error) {
 	fsys.Mkdir(".")
 	files, err := disk.Folder(fsys, spoolDir)
 	slices.SortFunc(files, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}, marked: map[string]bool{}}
+	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}, marked: map[string]bool{}, late: map[string]bool{}}
 	for _, file := range files {
 		name, isMark := strings.CutSuffix(file, markSuffix)
 		if _, _, own := catalogue.ParseChunkName(chunkName(name)); own && isMark {
@@ -148,6 +150,11 @@ func chunkName(file string) string { return strings.TrimSuffix(file, disk.TempSu
 func (s *spool) put(item *spooled, wait time.Duration) error {
 	if waiting, _ := s.count(); waiting >= maxSpooled {
 		return store.ErrFull
+	}
+	if facts := item.File.Facts; facts.Unseen && chain.RecordOf(facts.Link).Tape.ID != 0 {
+		s.mu.Lock()
+		s.late[item.File.Name] = true
+		s.mu.Unlock()
 	}
 	return s.fs.Put(spoolPath(item.File.Name), s.encode(item), wait)
 }
@@ -228,10 +235,11 @@ func (s *spool) holds(name string) bool {
 	return s.waiting[name] || s.waiting[name+disk.TempSuffix]
 }
 
-// ranges names the waiting chunks in up to so many ranges, and counts the rest.
+// ranges names the waiting chunks in up to so many ranges, and counts the rest. It leaves out those in late, which the loss of
+// this disk would not take: their sender owes them, and would bring them again under other numbers.
 func (s *spool) ranges(most int) (u rpc.Unarchived) {
 	s.mu.Lock()
-	files := slices.Collect(maps.Keys(s.waiting))
+	files := slices.DeleteFunc(slices.Collect(maps.Keys(s.waiting)), func(file string) bool { return s.late[file] })
 	s.mu.Unlock()
 	for _, file := range files {
 		if one, ok := rangeOf(chunkName(file)); ok {
@@ -283,6 +291,7 @@ func (s *spool) remove(file string) {
 	defer s.mu.Unlock()
 	delete(s.waiting, file)
 	delete(s.damaged, name)
+	delete(s.late, name)
 }
 
 // disown stops waiting with a file of another broadcast, and leaves it where it is.

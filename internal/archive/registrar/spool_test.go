@@ -11,11 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/disk/writeback"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/sent"
 )
 
 func testChunk() *spooled {
@@ -113,5 +117,22 @@ func FuzzSpooled(f *testing.F) {
 		if s, err := parseSpooled(item.File.Name, raw); err == nil && sha256.Sum256(s.Data) != s.File.Hash {
 			t.Fatal("damaged bytes would be archived")
 		}
+	})
+}
+
+func TestTheOtherOriginIsNotToldOfSecondsThatTheirSenderStillHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := spoolOn(t, fakedisk.New())
+		tape := chain.Record{Tape: chain.TapeFor(1, sent.ID{Tape: 5, Number: 1}, 0)}.Link()
+		for seq, facts := range []catalogue.ChunkFacts{{Link: tape}, {Unseen: true}, {Link: tape, Unseen: true}} {
+			item := testChunk()
+			item.File.Name, item.File.Facts = catalogue.ChunkName(7, uint64(seq+1)), facts
+			s.put(item, 0)
+			s.waiting[item.File.Name] = true
+		}
+		if u := s.ranges(10); u.Unnamed != 0 || !slices.Equal(u.Waiting, []rpc.ChunkRange{{Run: 7, First: 1, Last: 2}}) {
+			t.Errorf("it reports %+v", u)
+		}
+		synctest.Wait()
 	})
 }
