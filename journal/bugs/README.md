@@ -630,6 +630,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
 - [After the first origin was replaced as the manual says, both origins were backups](two-backups.md)
 - [After an upgrade, `close` forgot a sender whose seconds still waited on the origin's disk](upgrade-forgot-waiting-senders.md)
+- [An origin that was off since an earlier end marked the later show as off air](returning-origin-hid-the-show.md)
+- [The console called seconds lost that their sender had delivered again](redelivered-seconds-counted-lost.md)
+- [The manual allowed `data` in the packaged relay's settings, where it cannot work](packaged-relay-data-folder.md)
 - [An end that is heard of after the closing shrinks the closed show](late-end-shrinks-closed-show.md)
 - [A copy's doubt outlived an origin that had settled it](doubt-outlived-the-origin.md)
 - [A viewer played a second twice after it had waited in vain for an origin's time](second-twice-after-waiting-for-the-time.md)

@@ -10,4 +10,7 @@
 
 **Test.** TestAFewWhoReturnBehindShowThatTheCountLackedThem. TestALongOutageOfAFewViewersIsCountedWhole is an expected failure for smaller parts, which only the viewers could tell of.
 
+**Why no count can be exact.** To the origin, a viewer whose line has failed equals one that has left. The viewer could tell of its whole loss on its return, but it cannot know whether its counts arrived meanwhile: a line that fails only towards it looks the same as one that fails both ways.
+It would then be counted twice in the first case, and the origin keeps nothing about one viewer by which to notice. One that never returns tells nothing at all. So the report now says "at least".
+
 **Cost.** In an audience of up to 20, a newcomer and a laggard in the same 5 s can make the time since somebody left unknown.

@@ -61,7 +61,7 @@ function showTotals(report) {
 function showLosses({ dark_s: dark, dropped_s: dropped, unknown_s: unknown, incidents, more_incidents: more }) {
   write({
     "losses-summary": [
-      dark ? `Summed over the audience, ${lengthOf(dark)} had no picture.` : `Nobody reported a second without a picture${unknown ? ", in the time that is known" : ""}.`,
+      dark ? `Summed over the audience, at least ${lengthOf(dark)} had no picture. Viewers whose own line fails cannot report all that they miss.` : `Nobody reported a second without a picture${unknown ? ", in the time that is known" : ""}.`,
       dropped && `The origin dropped ${lengthOf(dropped)} of the source.`,
       dark && "A time is listed if at least 0.1% of it had none. Viewers report a lost second 8 s or more after it was due.",
       more && `The list leaves out ${plural(more, "smaller loss", "smaller losses")}.`,
