@@ -201,6 +201,7 @@ func (in *input) finish(s *session, err error) error {
 		in.detach()
 		in.silent.Store(s.source.hasOwnLine() && isSilence(err))
 	}
+	s.unstashSound()
 	s.countLosses(err)
 	if s.replaced {
 		return ErrReplaced

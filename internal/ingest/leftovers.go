@@ -19,6 +19,9 @@ type Leftovers interface {
 	Unstash(name string)
 }
 
+// stashedAtOnce is about half a second of AAC frames.
+const stashedAtOnce = 24
+
 // leftoverName names a file by the present time.
 func leftoverName(suffix string) string {
 	return time.Now().UTC().Format("2006-01-02T15-04-05.000000000Z") + suffix
@@ -30,11 +33,35 @@ func (s *session) keepSound(frames []soundFrame) {
 	if leftovers == nil || !s.wasOnAir || len(frames) == 0 {
 		return
 	}
-	var data []byte
+	leftovers.Keep(leftoverName(".aac"), withHeaders(frames))
+}
+
+func withHeaders(frames []soundFrame) (data []byte) {
 	for _, f := range frames {
 		data = append(data, f.format.WithHeaders([]media.Frame{f.Frame})[0].Data...)
 	}
-	leftovers.Keep(leftoverName(".aac"), data)
+	return data
+}
+
+// stashSound saves the sound that waits for a late picture, a batch at a time. The caller holds in.mu.
+func (s *session) stashSound() {
+	w, leftovers := &s.waiting, s.in.switcher.leftovers
+	if leftovers == nil || !s.wasOnAir || len(w.frames)-w.stashed < stashedAtOnce || time.Since(s.lastAt) < stallAfter {
+		return
+	}
+	if w.stashed == 0 {
+		w.stash = leftoverName(".waiting.aac")
+	}
+	leftovers.Stash(w.stash, withHeaders(w.frames[w.stashed:]))
+	w.stashed = len(w.frames)
+}
+
+// unstashSound is called once waiting sound has gone into a chunk or a file. The caller holds in.mu.
+func (s *session) unstashSound() {
+	if w := &s.waiting; w.stashed > 0 {
+		s.in.switcher.leftovers.Unstash(w.stash)
+		w.stashed = 0
+	}
 }
 
 // stash saves a picture that a Recorder cannot have until the format of the sound is known.

@@ -240,6 +240,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	defer s.unstashSound()
 	if s.replaced || in.removed.Load() || s.keyReplaced() {
 		s.replaced = true
 		return s.cutOff(f, ErrReplaced)

@@ -35,6 +35,9 @@ type waitingSound struct {
 	heardAt time.Time
 	offset  media.Ticks // from the sound's clock to the picture's
 
+	stashed int    // how many of the frames Leftovers has
+	stash   string // in this file
+
 	far      bool        // the first frame is far from the picture
 	farSince media.Ticks // the time of the picture that first found it so
 }
@@ -113,8 +116,10 @@ func (s *session) addWaiting(f soundFrame) {
 	if len(w.frames) == maxWaitingSound {
 		s.keepSound(w.frames[:spilledSound])
 		w.frames = w.frames[spilledSound:]
+		s.unstashSound()
 	}
 	w.frames, w.heardAt = append(w.frames, f), time.Now()
+	s.stashSound()
 }
 
 // takeSound returns the waiting sound, on the timeline, for the picture at dts on the encoder's
@@ -152,6 +157,7 @@ func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 
 // endSound passes on the sound that came after the session's last picture. The caller holds in.mu.
 func (s *session) endSound() {
+	defer s.unstashSound()
 	if s.unaired > 0 {
 		return // it follows pictures that were cut off
 	}

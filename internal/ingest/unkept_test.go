@@ -161,3 +161,26 @@ func TestAnEncoderIsDismissedWhileItsSoundChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSoundOfALongExposureOutlastsACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorderRig(t)
+		kept := r.keepLeftovers()
+		c := r.camera("a")
+		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+		c.shoot(true, frame)
+		const frames = 400
+		for i := range media.Ticks(frames) {
+			c.sound(stampAt(i*aacFrame), []byte{1})
+			time.Sleep(media.Ticks(aacFrame).Duration())
+		}
+		if got := kept.soundFrames(t); got <= frames-stashedAtOnce {
+			t.Errorf("a crash would leave %d of %d frames", got, frames)
+		}
+		c.dts = frames * aacFrame
+		if c.shoot(true, frame); len(kept) > 0 {
+			t.Errorf("the next picture has the sound, and %d files stay", len(kept))
+		}
+		r.finish(c.session, nil)
+	})
+}
