@@ -50,10 +50,11 @@ func newArchiveExport() *cobra.Command {
 					p.keepSentBy(telescope)
 				}
 				p.reportUnsureDates(want.from, want.to)
-				whole, want := p.items, want.fromChunkStart(p.items)
+				opt := chain.Options{Clocks: numbers.clocks, Order: order, SeekRepeats: true, EverySender: oneTelescope}
+				whole, want := p.items, want.fromChunkStart(p.items, opt)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
-				read := new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
-				part := want.partOf(p.items, whole, chain.Options{Clocks: numbers.clocks, Order: order, Read: read, SeekRepeats: true, EverySender: oneTelescope})
+				opt.Read = new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
+				part := want.partOf(p.items, whole, opt)
 				p.items, numbers.spare, numbers.listed = part.Show, spareAmong(p.items, part.Show), p.items
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")

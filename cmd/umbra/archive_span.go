@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -41,18 +42,28 @@ func timeOrNumber(text string, number *uint64) string {
 	return ""
 }
 
-// fromChunkStart moves the span's first time back to the start of the chunk that was on air then, if one was.
-// A chunk is on air until the next of its run begins, since an exposure can be long, and otherwise for a second.
-func (s chunkSpan) fromChunkStart(show []catalogue.Item) chunkSpan {
-	var onAir *catalogue.Item
-	for i, it := range show {
-		if it.Time <= s.from && (onAir == nil || it.Time > onAir.Time) {
-			onAir = &show[i]
+// fromChunkStart moves the span's first time back to the start of the show's chunk that was on air then, or of the earlier one in a fork.
+// A chunk is on air until the next of its run begins, since an exposure can be long, and otherwise for at most a second.
+func (s chunkSpan) fromChunkStart(all []catalogue.Item, opt chain.Options) chunkSpan {
+	if s.from == 0 {
+		return s
+	}
+	continuedAt := map[uint64]int64{}
+	for _, it := range all {
+		if it.Facts.Start != catalogue.Break {
+			continuedAt[it.Seq-1] = it.Time
 		}
 	}
-	continues := func(it catalogue.Item) bool { return it.Seq == onAir.Seq+1 && it.Facts.Start != catalogue.Break }
-	if onAir != nil && (s.from-onAir.Time < int64(time.Second) || slices.ContainsFunc(show, continues)) {
-		s.from = onAir.Time
+	opt.Read = nil
+	show, from := chain.PartOf(all, opt).Show, s.from
+	for i, it := range show {
+		until := cmp.Or(continuedAt[it.Seq], it.Time+int64(time.Second))
+		if i+1 < len(show) && show[i+1].Time > it.Time {
+			until = min(until, show[i+1].Time)
+		}
+		if it.Time <= from && from < until {
+			s.from = min(s.from, it.Time)
+		}
 	}
 	return s
 }

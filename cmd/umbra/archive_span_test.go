@@ -79,7 +79,7 @@ func TestASpanThatEndsAtALateChunkHasTheLiveOnesToo(t *testing.T) {
 func TestASpanOfTimeBeginsWithTheChunkThatWasOnAir(t *testing.T) {
 	show := []catalogue.Item{sentSecond(1, 1, false), sentSecond(2, 2, false), sentSecond(3, 6, false), sentSecond(9, 9, false)}
 	for from, want := range map[int64]uint64{0: 1, 1e9: 1, 1.1e9: 1, 2e9: 2, 5e9: 2, 6.9e9: 3, 7.5e9: 9, 9.5e9: 9} {
-		if inside, _, _ := (chunkSpan{last: math.MaxUint64, from: from, to: math.MaxInt64}).fromChunkStart(show).cut(show); len(inside) == 0 || inside[0].Seq != want {
+		if inside, _, _ := (chunkSpan{last: math.MaxUint64, from: from, to: math.MaxInt64}).fromChunkStart(show, chain.Options{Clocks: chain.ClocksOf(show)}).cut(show); len(inside) == 0 || inside[0].Seq != want {
 			t.Errorf("from %d on, the span has %d chunks, and does not begin with chunk %d", from, len(inside), want)
 		}
 	}
@@ -164,5 +164,21 @@ func TestAnExportNamesEachOfItsChunksThatMayBeFromOffAir(t *testing.T) {
 		if got := span.doubtsAbout(part.Show, show, doubts).Notes(); !slices.Equal(got, want) {
 			t.Errorf("%s: the notes are %v", name, got)
 		}
+	}
+}
+
+// Tape 8 stood in. The displaced seconds of tape 7 begin 0.3 s after its own.
+func TestASpanOfTimeBeginsWithTheStandInsChunk(t *testing.T) {
+	var whole []catalogue.Item
+	for i, tape := range []uint64{8, 7} {
+		for second := uint32(1); second <= 5; second++ {
+			it := sentSecond(chunk.Number(uint32(1+2*i), second), second, false)
+			it.Facts.Start, it.Time = catalogue.Keyframe, it.Time+int64(i)*0.3e9
+			it.Facts.Link = chain.Record{Late: i > 0, Tape: chain.TapeFor(it.Seq, sent.ID{Tape: tape, Number: second}, uint32(tape))}.Link()
+			whole = append(whole, it)
+		}
+	}
+	if got := (chunkSpan{from: 3.5e9}).fromChunkStart(whole, chain.Options{Clocks: chain.ClocksOf(whole)}).from; got != 3e9 {
+		t.Errorf("it begins at %d", got)
 	}
 }

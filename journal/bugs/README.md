@@ -32,6 +32,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The keyframe of wanted seconds was not wanted](keyframe-before-the-choice.md)
 - [A request whose body never came held its connection for good](missing-body-holds-connection.md)
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
+- [What a restored origin showed before it heard of the end stayed in the export](restored-origin-named-nothing.md)
 - [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)
 - [The replay lacked the first seconds after a reopening on a slow clock](repeated-reopening-lost-its-date.md)
 - [`export` had seconds twice, and exited with 0](seconds-twice-with-exit-0.md)
@@ -62,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`close` waited for three debts that nobody had](debts-that-nobody-had.md)
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
 - [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
+- [`export --from` began too late while another telescope stood in](span-began-at-a-displaced-second.md)
 - [`export`, `verify` and wget refused three things that were right](three-false-refusals-of-clients.md)
 - [Mirrors of two editions made a peer fetch their lists again and again](two-editions-refetch.md)
 - [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)

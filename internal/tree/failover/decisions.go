@@ -31,8 +31,7 @@ func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
 	merged = b.withOwnReopening(now, merged)
 	merged = b.withHeard(now, b.weighEnd(now, merged)).KeepingEndOf(b.cfg.Decisions, now)
 	news := b.newlyOffAir(merged)
-	b.awaitClocks(news)
-	merged, placed := b.nameMissed(now, merged)
+	merged, placed := b.nameMissed(now, b.awaitClocks(now, merged, news))
 	b.adopt(merged)
 	b.tellArchive(news, placed)
 	if refused := b.refused(); b.origin != nil && refused != nil && (before == nil || *before != *refused) {

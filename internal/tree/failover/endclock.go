@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
@@ -43,8 +44,8 @@ func (b *Broadcaster) tellOfSavedClocks(now unit.Instant, others uint64) {
 	b.adopt(set)
 }
 
-// awaitClocks notes stretches that the node has just heard of, for nameMissed.
-func (b *Broadcaster) awaitClocks(news offair.Stretches) {
+// awaitClocks notes stretches that the node has just heard of, for nameMissed. It returns the set with what can be said meanwhile.
+func (b *Broadcaster) awaitClocks(now unit.Instant, set decision.Set, news offair.Stretches) decision.Set {
 	for _, off := range slices.Backward(news) {
 		end := unplacedEnd{Stretch: off}
 		if !b.late.endedByStart(off) {
@@ -52,8 +53,26 @@ func (b *Broadcaster) awaitClocks(news offair.Stretches) {
 		}
 		if off.Clock != 0 {
 			b.late.unplaced = append(b.late.unplaced, end)
+			set = b.withGuessedMissed(now, set, end)
 		}
 	}
+	return set
+}
+
+// withGuessedMissed names this origin's chunks by their dates, if the end's clock may have been lost with a disk.
+// Readers then know that they are in doubt, as they do already if the other origin has said that this one was not told.
+func (b *Broadcaster) withGuessedMissed(now unit.Instant, set decision.Set, end unplacedEnd) decision.Set {
+	b.learnClock(set, end.Clock)
+	isOwn := func(m offair.Missed) bool { return chunk.SameOrigin(m.Last, b.ownNumber()) }
+	if _, known := b.lead(end.Clock); known || b.partner.present(now) || slices.ContainsFunc(set.MissedOf(offair.Stretches{end.Stretch}), isOwn) {
+		return set
+	}
+	for _, last := range end.released {
+		if end.To == unit.Never || end.From < last.until && b.late.startedAt.Add(b.clock.offset) < end.To {
+			set = set.WithReport(now, offair.Report{Missed: offair.Missed{Stretch: end.On(last.clock, 0), Last: last.seq, Assumed: true}, End: end.Stretch})
+		}
+	}
+	return set
 }
 
 // nameMissed adds to a set this origin's chunks from each stretch whose clock is known by now, and returns those stretches.

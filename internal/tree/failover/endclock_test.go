@@ -95,3 +95,20 @@ func TestWhatFollowsAStartThatReopensIsNotNamedAsOffAir(t *testing.T) {
 		}
 	}
 }
+
+// The end's clock has been lost with the origin's disk, and keepers bring that end only after it has been on air again.
+func TestARestoredOriginNamesWhatItMadeBeforeItHeardOfTheEnd(t *testing.T) {
+	for name, reopened := range map[string]bool{"the end stands": false, "it was taken back before the start": true} {
+		b := newLoneBackup()
+		decided := endAndRestart(b, 0, 5*time.Second, true).Decisions()
+		if off := decided.OffAir()[0]; reopened {
+			decided = decided.WithEndOn(off.Clock, off.From.Add(time.Second), false)
+		}
+		b.takeOver(b.now, OriginSilent)
+		b.feed("abcd")
+		b.Learn(b.now, decided.All()...)
+		if named := slices.ContainsFunc(b.Decisions().Missed(), func(m offair.Missed) bool { return m.Clock == b.clock.run && m.Assumed }); named == reopened {
+			t.Errorf("if %s, it names %v", name, b.Decisions().Missed())
+		}
+	}
+}
