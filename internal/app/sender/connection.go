@@ -103,7 +103,7 @@ func (c *connection) ping() (err error) {
 			return errors.New("the recording has moved to another drive, which the next Hello will name")
 		}
 		held := c.spool.Status()
-		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(held), Undecided: slices.ContainsFunc(held.Aside, spool.Aside.MayBeSent), Leaving: c.leaving.Load()})
+		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(held), Undecided: held.MayOweMore(), Leaving: c.leaving.Load()})
 	}
 	return err
 }

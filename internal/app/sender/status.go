@@ -97,7 +97,7 @@ func (s *sender) warn(held spool.Status) {
 		Code: "send-refused", Severity: health.Critical,
 		Text: fmt.Sprintf("An origin cannot be used: %v.", obstacle), Advice: "The recording goes on, and is kept.",
 	})
-	s.health.RaiseIf(held.Trouble != nil || held.Unsaved > 0, health.Warning{
+	s.health.RaiseIf(held.Trouble != nil || held.Unsaved > 0 || held.Hangs, health.Warning{
 		Code: "send-disk", Severity: health.Critical,
 		Text:   fmt.Sprintf("The disk %s. Up to %d MiB of video waits in memory, and more is lost.", diskFault(held.Trouble), memoryBytes>>20),
 		Advice: "Make room in " + s.cfg.Data + ", or check its drive.",

@@ -187,7 +187,14 @@ type Status struct {
 	Trouble error
 	// Unscanned says that a folder has come to be at the path, and could not be read. It may have seconds that are owed.
 	Unscanned bool
-	Aside     []Aside
+	// Hangs says that the disk has not answered for hungAfter. Nothing need be at risk yet, since the archive may keep up.
+	Hangs bool
+	Aside []Aside
+}
+
+// MayOweMore reports whether the folder may have seconds for this archive that Seconds does not count.
+func (s Status) MayOweMore() bool {
+	return s.Unscanned || slices.ContainsFunc(s.Aside, Aside.MayBeSent)
 }
 
 // Status never waits for the disk.
@@ -197,6 +204,7 @@ func (s *Spool) Status() Status {
 	status := Status{
 		Seconds: len(s.owed), Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, CrowdedOut: s.crowdedOut,
 		GrewAt: s.grewAt, Trouble: cmp.Or(s.trouble, s.unreadable), Unscanned: s.folder == unscanned,
+		Hangs: s.writer.passing.hangs() || s.writer.choring.hangs(),
 	}
 	unconfirmed := false
 	for _, c := range slices.Backward(s.owed) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/base/disk"
@@ -22,6 +23,8 @@ const (
 	retryAfter = 500 * time.Millisecond
 	// closePatience is how long Close waits for a disk that hangs.
 	closePatience = 20 * time.Second
+	// hungAfter is how long one pass or chore may take before the operator is told.
+	hungAfter = 5 * time.Second
 	// maxChores bounds the syncs and deletions that wait, and so the open files.
 	maxChores = 512
 )
@@ -29,10 +32,11 @@ const (
 // writer brings the disk up to date with the spool. Syncs and deletions can be slow, so they are chores that a second goroutine does in order.
 type writer struct {
 	*Spool
-	woken  chan struct{}
-	chores chan func()
-	stop   context.CancelFunc
-	done   chan struct{}
+	woken            chan struct{}
+	chores           chan func()
+	stop             context.CancelFunc
+	done             chan struct{}
+	passing, choring stopwatch
 
 	// Guarded by Spool.mu.
 	dismissed []*second     // their files are yet to be deleted or moved
@@ -50,6 +54,20 @@ type writer struct {
 	hasHome   bool     // the own tape's folder exists
 	failedAt  time.Time
 	yieldedAt time.Time // when yieldRoom last ran
+}
+
+// stopwatch tells other goroutines how long one has been at its job.
+type stopwatch struct{ since atomic.Pointer[time.Time] }
+
+func (s *stopwatch) time(job func()) {
+	s.since.Store(new(time.Now()))
+	defer s.since.Store(nil)
+	job()
+}
+
+func (s *stopwatch) hangs() bool {
+	since := s.since.Load()
+	return since != nil && time.Since(*since) > hungAfter
 }
 
 // draft is the file of a second that is not yet saved.
@@ -125,11 +143,11 @@ func (w *writer) run(ctx context.Context) {
 	var helper sync.WaitGroup
 	helper.Go(func() {
 		for chore := range w.chores {
-			chore()
+			w.choring.time(chore)
 		}
 	})
 	for ctx.Err() == nil {
-		w.pass()
+		w.passing.time(w.pass)
 		select {
 		case <-w.woken:
 		case <-time.After(retryAfter):
