@@ -646,3 +646,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two false halves stood in for a copy](false-halves-stood-in.md)
 - [`close` forgot a station's 17th unfinished `add`](seventeenth-add-forgotten.md)
 - [After a lost disk, `close` waited for an `add` that had finished](settled-debt-came-back.md)
+- [A rush pushed the origin over its `--upload`](rush-passes-upload.md)
+- [A viewer that had to move drew on several peers for 10 s](forced-move-never-ends.md)
+- [An origin's restart made viewers at a carrier's address give the full picture up](silence-counts-as-a-full-line.md)
+- [A viewer that was losing seconds stopped holding joiners back](losing-viewer-stops-holding-joiners.md)

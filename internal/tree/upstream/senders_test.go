@@ -1,14 +1,12 @@
 package upstream
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
-	"umbra/lab/knownbug"
 )
 
 // Just after a move, the viewer gives up on a whole search's candidates, none of which has answered.
@@ -22,9 +20,7 @@ func TestCandidatesThatSentNothingDoNotHideTheOldParent(t *testing.T) {
 	for candidate := range byte(maxAttempts) {
 		u.parent.others.heard(now, identity.OfExchangeKey([]byte{candidate}))
 	}
-	var seen error
 	if !slices.Contains(u.AlsoFrom(now), old) {
-		seen = errors.New("the peer that sent the stream until 0.1 s ago is not named")
+		t.Error("the peer that sent the stream until 0.1 s ago is not named")
 	}
-	knownbug.Open(t, "While it changes parent, a viewer can in rare cases fail to name the peer that sent most of its last second.", seen)
 }
