@@ -650,3 +650,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A viewer that had to move drew on several peers for 10 s](forced-move-never-ends.md)
 - [An origin's restart made viewers at a carrier's address give the full picture up](silence-counts-as-a-full-line.md)
 - [A viewer that was losing seconds stopped holding joiners back](losing-viewer-stops-holding-joiners.md)
+- [Behind a firewall that throttled UDP, a viewer called its line slow](throttled-udp-passes-for-a-slow-line.md)

@@ -74,6 +74,9 @@ func (c *Carrier) AvoidUDP() {
 	c.closeAll()
 }
 
+// AllowUDP implements conn.Detourer. The next link that opens over UDP replaces those on TCP.
+func (c *Carrier) AllowUDP() { c.detour = mtu.Detour{} }
+
 func (c *Carrier) closeAll() {
 	for len(c.links) > 0 {
 		c.close(c.links[0])
@@ -93,7 +96,7 @@ func (c *Carrier) use(l *link, id ID) {
 		l.id, l.rival = l.rival, l.id
 	}
 	if id == l.tcp {
-		c.overTCP = c.clock().Sub(c.udpAt) > udpMemory
+		c.overTCP = c.clock().Sub(c.udpAt) > udpMemory || c.detour.Holds(c.clock())
 		return
 	}
 	c.overTCP, c.udpAt = false, c.clock()
