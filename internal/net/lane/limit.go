@@ -54,10 +54,6 @@ const (
 	Bulk                   // the stream and the archive
 )
 
-// declaredSpare is the share of a declared upload that each kind leaves for the kinds before it.
-// The stream leaves less than its pacer does, so it waits here only after a burst.
-var declaredSpare = [...]float64{Service: 0.002, Bulk: 0.005}
-
 // spending returns the counts since the user's limit last changed.
 func (u *Uplink) spending() *spent {
 	if u.spent == nil || u.spent.limit != u.Limit {
@@ -77,9 +73,10 @@ func (u *Uplink) Allows(now unit.Instant, kind Traffic, bytes int) bool {
 	return u.spending().all.bytes(now)+bytes <= u.Limit.Bytes(time.Second)
 }
 
-// allowsDeclared holds back no Own message, since children would take that for a failure. The other kinds leave room for those.
+// allowsDeclared holds back no Own message, since children would take that for a failure.
+// The pacer keeps the stream under a declared upload, so that waits here only after a burst.
 func (u *Uplink) allowsDeclared(now unit.Instant, kind Traffic, bytes int) bool {
-	most := u.measured.Times(1 - declaredSpare[kind]).Bytes(time.Second)
+	most := u.measured.Bytes(time.Second)
 	return kind == Own || u.spending().all.bytes(now)+min(bytes, most/2) <= most // a whole slice might never fit
 }
 
