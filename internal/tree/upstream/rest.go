@@ -79,7 +79,7 @@ func (r *rest) round(now unit.Instant) {
 }
 
 // startAfresh ends the rest at the next round, and forgets the earlier ones.
-func (r *rest) startAfresh(now unit.Instant) { r.until, r.began, r.taken, r.saggedAt = now, 0, 0, 0 }
+func (r *rest) startAfresh(now unit.Instant) { r.began, r.saggedAt, r.taken, r.until = 0, 0, 0, now }
 
 // withdraw gives up the viewer's place, or its search for one.
 func (r *rest) withdraw(now unit.Instant) {
