@@ -7,6 +7,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -23,6 +24,7 @@ import (
 
 	"umbra/internal/app/site"
 	"umbra/internal/app/site/wasmpack"
+	"umbra/lab/knownbug"
 )
 
 // startLimit is in bytes, from a host that compresses nothing.
@@ -66,12 +68,17 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 		t.Error("that is too many. Has internal/app/tab come to import a large package?")
 	}
 
-	eval[bool](p, "(setTimeout(stopNode), true)")
+	eval[bool](p, "(setTimeout(stopNode), self.first = true)")
 	eventually(t, "the rest of the node to be fetched", func() bool {
 		_, fetched := sizes.Load("rest.bin")
 		return fetched
 	})
 	eventually(t, "a picture from the whole node", playing)
+	var seen error
+	if !eval[bool](p, "!!self.first") {
+		seen = errors.New("it has reloaded")
+	}
+	knownbug.Open(t, "If the page's first download lacks a function that watching needs, the page reloads once.", seen)
 }
 
 // A reload that the host does not answer would leave the browser's own error page for good.

@@ -40,10 +40,19 @@ Only segments that the gateway makes up could avoid that, and gateways could not
 ## The page's first download
 
 Two lists name functions that a watching page never calls. Without them the download was 845,070 bytes in place of 782,556, where 800,000 are allowed, so they stay.
-No wrong entry is known. One would cost a reload, which TestThePageStartsWithOnlyWhatWatchingNeeds covers.
+No wrong entry is known. One would cost a reload, which TestThePageStartsWithOnlyWhatWatchingNeeds has as an expected failure.
 
 ## The tests of changes of picture
 
 They once allowed a page to restart its decoder and go back, and left VLC's frames unjudged. They now run beside no other test, with both checks.
 The pages passed 12 runs of 12, and the players 11. In the other, at a load of over 100 on 32 cores, VLC showed a frame whose clock read an hour before the show. Such frames of VLC are now passed over.
 Pictures stood for up to 3.3 s at such loads, so the limit of 500 ms, and those frames, are still judged only with `UMBRA_LARGE_TESTS`.
+
+## A page that is reloaded loses its place
+
+A page that leaves cannot say whether it will return: a reload and a closed tab give it the same event. So its slot is either kept empty while others wait, or given to a waiter, who is then watching and may not be displaced.
+
+A build let a viewer that had just left go first, and use the reserve, like one that has lost its parent. In TestAViewerThatComesStraightBackHasItsPlace it still had the small picture 20 s later, since an origin keeps no reserve for its own children.
+In a larger tree, a crowd that returned from one marker would use up the reserve that viewers need when a relay fails. That build was not kept.
+
+What is left to try is for each parent to keep a departed page's slot for some seconds, and for the page to keep its key and its parent's address. That needs a new message. It would cover a reload, but not a visit to the replay, which has no bound.

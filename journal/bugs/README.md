@@ -511,6 +511,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A lower pledge could cost an acknowledged copy while extra ones would have done](slow-deletion-costs-acknowledged-copy.md)
 - [A keeper over 2 s of round trip away never counts](slow-holder-never-counts.md)
 - [Slow holders kept a peer's other downloads waiting](slow-holders-block-fast.md)
+- [The page's replay stalled on a line that lost 1% of its packets](page-replay-stalls-under-loss.md)
 - [Transfers starved on slow lines](slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](slow-origin-older-version.md)
 - [A slow path to one keeper held an add up](slow-path-holds-add.md)

@@ -18,6 +18,9 @@ const (
 	maxReceiveBytes = 128 << 10
 	// streamMessage is a message size that every browser takes.
 	streamMessage = 16 << 10
+	// leastInFlight is a floor under SCTP's window, which takes every loss for a full line. At a round trip of 200 ms it gives 1 Mbps,
+	// so the replay's three keepers carry the stream. The keeper's upload limit still paces it.
+	leastInFlight = 24 << 10
 	// maxInboxBytes bounds the packets that wait for SCTP.
 	maxInboxBytes = 64 << 10
 )
@@ -39,7 +42,7 @@ func (l *link) runStream() {
 func (l *link) serveStream(conn net.Conn) {
 	late := time.AfterFunc(handshakeTimeout, l.cancel)
 	association, err := sctp.ClientWithOptions(sctp.WithNetConn(conn), sctp.WithLoggerFactory(silent), sctp.WithBlockWrite(true),
-		sctp.WithEnableInterleaving(false), sctp.WithMaxReceiveBufferSize(maxReceiveBytes))
+		sctp.WithEnableInterleaving(false), sctp.WithMaxReceiveBufferSize(maxReceiveBytes), sctp.WithMinCwnd(leastInFlight))
 	if late.Stop(); err != nil {
 		return
 	}

@@ -74,15 +74,21 @@ func streamRate(t *testing.T, roundTrip time.Duration, loss float64) (rate unit.
 	return rate
 }
 
-// The replay uses three keepers at once. At 80 ms and 1% loss they only just carry it, so this path is worse.
+// The replay uses three keepers at once.
+const replayRate = 2 * unit.Mbps
+
 func TestThreeKeepersCarryTheReplayOverALossyPath(t *testing.T) {
-	const roundTrip, stream = 200 * time.Millisecond, 2 * unit.Mbps
-	if rate := 3 * streamRate(t, roundTrip, 0); rate < stream {
-		t.Errorf("with no loss they carry %v", rate)
+	for _, loss := range []float64{0, 0.03} {
+		if rate := 3 * streamRate(t, 200*time.Millisecond, loss); rate < replayRate {
+			t.Errorf("with a loss of %v they carry %.2f Mbps", loss, rate.InMbps())
+		}
 	}
+}
+
+func TestThreeKeepersCarryTheReplayOverALongAndLossyPath(t *testing.T) {
 	var seen error
-	if rate := 3 * streamRate(t, roundTrip, 0.03); rate < stream {
+	if rate := 3 * streamRate(t, 400*time.Millisecond, 0.03); rate < replayRate {
 		seen = fmt.Errorf("they carry %.2f Mbps", rate.InMbps())
 	}
-	knownbug.Open(t, "In the page that needs no install, the replay can stall on a line that loses 1% of its packets or more.", seen)
+	knownbug.Open(t, "In the page that needs no install, the replay can stall if the keepers are far away and the line loses 3% of its packets.", seen)
 }
