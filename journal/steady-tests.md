@@ -55,7 +55,7 @@ CI's output had details for only two of them. Each was repeated on a machine tha
 | `TestEverythingFailsAtOnce` | 1 of 54 | [A doubt outlasted a clock that was set back](bugs/doubt-outlasts-a-clock-set-back.md) | The product was mended |
 | `TestARelayLeavesALineWithCoDelToAnUpload`, with CUBIC | 8 of 52, and 2 of 36 at 19e39266 | The relay judges by losses, and gets about one in 3 s on each path. So it sometimes needs over 15 s to be sure | Two cures failed. The test now bounds how often this known issue shows |
 | `TestRealProcesses` | Only in CI | For 30 s the machine gave out so little time that the lab's switch, which has real-time priority, was 50 ms late. The lab called those runs overloaded | The test plays such a run again, whatever its result |
-| `TestProgramBehindNATFeedsBrowsers` | Only in CI, and in none of 9 runs here | Not known. About 30 browsers started at once beside it, and under load another test of that package starved | The package runs six tests at once in place of sixteen |
+| `TestProgramBehindNATFeedsBrowsers` | Once in CI, and in 2 of 9 runs on two busy cores | There, a Chromium that was playing got too little processor time while Firefox started, and skipped 4 and 39 chunks. CI's run had about 30 browsers starting beside it | It runs beside no other test. Giving the browsers the page in turn failed 4 of 9 such runs, and was not kept |
 
 The first cure for CoDel also counted the losses of an upload's first burst, at up to 120 ms of queue. It failed 2 of 60 runs, and
 would let a line that merely sags shed its children. The second also kept the evidence across a probe, and failed 10 of 72.

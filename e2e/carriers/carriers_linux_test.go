@@ -78,8 +78,9 @@ func TestBrowserFeedsANearBrowserThatHasNoNAT(t *testing.T) {
 	leaf.tap().playsUnder(relay)
 }
 
+// It runs beside no other test. Its first browsers play while the last one starts, and skip chunks if they get no processor time.
 func TestProgramBehindNATFeedsBrowsers(t *testing.T) {
-	w := newWorld(t, oneSlot)
+	w := newWorldAlone(t, netmodel.IPv4, oneSlot)
 	relay := w.startRelay(home(15))
 	leaves := []*peer{
 		w.startBrowser("RTP both ways", home(noSlot), browser.Chromium, ""),

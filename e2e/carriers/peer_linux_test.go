@@ -56,6 +56,7 @@ type status struct {
 	Reach                 string
 	Archive               archive.Status
 	Indoors               httpapi.Indoors
+	Showing               struct{ Picture, State string }
 	Page                  struct{ Building string } // what a browser's page says
 }
 

@@ -14,12 +14,13 @@ import (
 
 const (
 	chunkBytes = 250_000
+	smallBytes = 35_000
 	pieces     = 25
 )
 
 // feed sends the origin 2 Mbps of random chunks at an encoder's pace, until ctx ends or the origin goes.
-// made is given each chunk before it is sent, with the time of its last byte.
-func feed(ctx context.Context, client *http.Client, origin daemon.Ready, made func(chunk []byte, ends time.Time)) {
+// Before each comes a small one, if that is wanted. made is given each chunk before it is sent, with the time of its last byte.
+func feed(ctx context.Context, client *http.Client, origin daemon.Ready, withSmall bool, made func(chunk []byte, ends time.Time)) {
 	body, source := io.Pipe()
 	defer source.Close()
 	go func() {
@@ -32,7 +33,7 @@ func feed(ctx context.Context, client *http.Client, origin daemon.Ready, made fu
 		}
 	}()
 	chunk, due := make([]byte, chunkBytes), time.Now()
-	for record.WriteSourceLine(source, chunkBytes) == nil {
+	for (!withSmall || record.WriteSmallSource(source, chunk[:smallBytes]) == nil) && record.WriteSourceLine(source, chunkBytes) == nil {
 		rand.Read(chunk)
 		made(chunk, due.Add(time.Second))
 		for i := range pieces {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -135,7 +136,7 @@ func (w *world) startOrigin() {
 	w.origin.startProgram("origin", w.flags...)
 	ready := w.origin.ready
 	w.running.Go(func() {
-		feed(w.ctx, w.origin.client, ready, func(chunk []byte, ends time.Time) {
+		feed(w.ctx, w.origin.client, ready, slices.Contains(w.flags, "--small"), func(chunk []byte, ends time.Time) {
 			w.sent.Store(sha256.Sum256(chunk), sentChunk{int(w.made.Add(1)), ends})
 		})
 	})
@@ -176,13 +177,16 @@ type line struct {
 	noHairpin    bool
 }
 
-func (w *world) addHost(l line) *fabric.Host {
-	id := len(w.hosts)
-	h, err := w.net.AddHost(fabric.Line{
+func (l line) of(id int) fabric.Line {
+	return fabric.Line{
 		Host: id, Address: fabric.AddressOf(id-int(l.sharing.Member), 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
 		Access:  netmodel.Access{NAT: l.nat, Family: l.families, Sharing: l.sharing, LAN: l.lan, NoHairpin: l.noHairpin},
 		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper, MTU: l.mtu},
-	})
+	}
+}
+
+func (w *world) addHost(l line) *fabric.Host {
+	h, err := w.net.AddHost(l.of(len(w.hosts)))
 	must(w.t, err)
 	w.hosts = append(w.hosts, h)
 	return h

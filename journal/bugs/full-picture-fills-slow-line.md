@@ -13,3 +13,4 @@
 **What did not work.** Counting the queue alone left 16 to 39 dark seconds a minute on the real programs, because of the buffers. With those bounded, 23 were left: the small node took TCP's bursts for a wide line, blamed its parent, and moved every 2 s. It no longer does.
 
 **Test.** TestTheFullPictureGivesWayOnALineThatItFills, TestASlowLineOverTCPKeepsTheSmallPicture and TestASlowConnectionDropsWholeDatagramsInsteadOfDelayingThem.
+In TestAPhoneWhoseLineSlowsDownPlaysTheSmallPicture, Chromium has a steady small picture after 4 to 10 s, and after 26 to 36 s at 19e39266. That time is judged only with `UMBRA_LARGE_TESTS`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more byte in each hello. Older programs skip it.
 
-**Test.** TestAScreenThatSavesDataAsksItsBuildingFirst and TestAScreenPassesOnItsChildsWishForTheSmallPicture.
+**Test.** TestAScreenThatSavesDataAsksItsBuildingFirst and TestAScreenPassesOnItsChildsWishForTheSmallPicture. In Chromium, TestTabsThatSaveDataShareOneSmallCopy counts 0.9 copies for three tabs, and 3.0 at 19e39266.
