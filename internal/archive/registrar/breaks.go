@@ -22,7 +22,7 @@ const (
 	briefBreakTicks = 10
 	// minPause keeps a busy computer from looking frozen, where a test has made the tick short.
 	minPause       = briefBreakTicks * membership.DefaultTick
-	awakeNoteMagic = "UMBW\x00\x00\x00\x01" // and the format's version
+	awakeNoteMagic = "UMBM\x00\x00\x00\x01" // and the format's version
 )
 
 var errPaused = fmt.Errorf("%w: the origin was frozen or its clock has jumped, and too few of its earlier keepers have answered since, so it cannot tell whether this station was revoked or the archive closed: "+
