@@ -98,6 +98,7 @@ func (s *swarm) revokeAndRollBack(meanwhile func()) {
 
 // rollBackAfter has the origin's disk forget some steps, and leaves all keepers off.
 func (s *swarm) rollBackAfter(steps func()) {
+	s.awaitAdmin(s.origin) // a snapshot from before the first start is no rollback that anybody could notice
 	s.origin.stop()
 	snapshot := s.origin.cfg.Dir
 	s.origin.cfg.Dir = s.t.TempDir()

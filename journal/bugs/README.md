@@ -652,3 +652,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin's restart made viewers at a carrier's address give the full picture up](silence-counts-as-a-full-line.md)
 - [A viewer that was losing seconds stopped holding joiners back](losing-viewer-stops-holding-joiners.md)
 - [Behind a firewall that throttled UDP, a viewer called its line slow](throttled-udp-passes-for-a-slow-line.md)
+- [A keeper that retired after `close` kept its last shelf for 45 s](late-upload-held-up-retiring.md)
+- [Two keepers together could leave a file out of a list](two-keepers-shortened-a-list.md)

@@ -53,18 +53,34 @@ func TestAKeeperThatIsFarBehindDoesNotSpoilASlowOnesList(t *testing.T) {
 	})
 }
 
+func TestTwoKeepersTogetherCannotLeaveAFileOutOfAListOfAllFiles(t *testing.T) {
+	for _, hidden := range []int{0, 200} { // without the last entry, a list is only an older one
+		for _, filter := range []catalogue.Filter{{}, {NoStream: true}} {
+			synctest.Test(t, func(t *testing.T) {
+				l := newLibrarians(t)
+				l.addKeeper(archiveFiles, l.hides(hidden, true))
+				l.addKeeper(archiveFiles, l.hides(hidden, true))
+				items, err := List(t.Context(), l.reader(), filter)
+				if !errors.Is(err, ErrMayBeShort) {
+					t.Errorf("with entry %d hidden from %+v, the list has %d files (%v)", hidden, filter, len(items), err)
+				}
+			})
+		}
+	}
+}
+
 func TestTwoKeepersTogetherCannotLeaveAFileOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrarians(t)
 		l.addKeeper(archiveFiles, l.hides(200, true))
 		l.addKeeper(archiveFiles, l.hides(200, true))
 		var seen error
-		switch items, err := List(t.Context(), l.reader(), catalogue.Filter{}); {
+		switch items, err := List(t.Context(), l.reader(), catalogue.Filter{Telescope: "east"}); {
 		case err == nil && len(items) == archiveFiles-1:
 			seen = errors.New("a list that lacks a file passes for whole")
 		case !errors.Is(err, ErrMayBeShort):
 			t.Fatalf("the list has %d files (%v)", len(items), err)
 		}
-		knownbug.Open(t, "With the origin off, two dishonest keepers on different hosts can together leave a file or a withdrawal out of a list.", seen)
+		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal out of a filtered list, or a page.", seen)
 	})
 }

@@ -45,6 +45,7 @@ type Remote struct {
 
 	ownServed     Served
 	logs          logCopy
+	chunkLogs     sync.Map                    // the logs that are known to have chunks
 	greeting      atomic.Int64                // how long the first peer took to connect and answer, in nanoseconds
 	originAwaited atomic.Pointer[time.Time]   // when awaitOrigin last gave up
 	lastOrigin    atomic.Pointer[rpc.Contact] // where a search last read the origin

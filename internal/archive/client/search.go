@@ -51,6 +51,7 @@ type search struct {
 	checkpoints catalogue.Checkpoints
 	targets     catalogue.Serials // nil during the first round
 	floor       catalogue.Heads   // what had been served before the search began
+	own         catalogue.Heads   // what the peer's own catalogue has
 	rereading   bool              // each peer is read from where it was left, however much that repeats
 
 	mu       sync.Mutex // guards what follows, and use
@@ -94,6 +95,7 @@ func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter ca
 	// If its own catalogue cannot be read, others are asked for all of it.
 	if _, err := own.Search(ctx, filter, s.give); err == nil {
 		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
+		s.own = own.Heads
 		s.progress.trust(own.Heads)
 		if own.SyncState.Current {
 			s.current = own.Heads

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -41,6 +42,23 @@ func newProgress() progress {
 
 // trust takes the word of the origin, of the peer's own catalogue, or of the signed logs.
 func (p *progress) trust(reached catalogue.Heads) { p.agreed = p.agreed.Furthest(reached) }
+
+// retract takes back everybody's word for some logs, beyond the given places.
+func (p *progress) retract(to catalogue.Heads) {
+	lowered := func(heads catalogue.Heads) catalogue.Heads {
+		heads = maps.Clone(heads)
+		for log, count := range heads {
+			if limit, found := to[log]; found {
+				heads[log] = min(count, limit)
+			}
+		}
+		return heads
+	}
+	p.agreed = lowered(p.agreed)
+	for keeper, heads := range p.of {
+		p.of[keeper] = lowered(heads)
+	}
+}
 
 // note takes the word of a keeper.
 func (p *progress) note(keeper answerer, reached catalogue.Heads) {

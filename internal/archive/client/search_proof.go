@@ -70,6 +70,7 @@ func (c *logCopy) drop() {
 
 // confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
 func (s *search) confirm(ctx context.Context) error {
+	s.doubtHoles(ctx)
 	copied, timeout := &s.logs, cmp.Or(s.Timeout, searchTimeout)
 	// With no origin to ask, only the logs can confirm what is known to lie beyond the second host.
 	needsLogs := s.origin == nil && (s.shown.Ahead(s.progress.agreed) || s.lacksEntriesAt(s.progress.agreed))

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
@@ -152,6 +153,8 @@ func (k *repairer) survey() (jobs []placement.RepairJob) {
 func (k *repairer) repairInput() placement.RepairInput {
 	held := k.store.Held()
 	input := placement.RepairInput{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]placement.HeldShelf, len(held))}
+	last := archived.LastHeads(k.Checkpoints.All())
+	input.Final = last != nil && !last.Ahead(k.Catalogue.Heads()) // before the shelves are looked up
 	wholes := make([]catalogue.Shelf, len(held))
 	var listedBytes int64
 	for i, id := range held {

@@ -46,8 +46,10 @@ type RepairInput struct {
 	Excess        int64 // bytes that must go
 	// Released says that the owner has retired the keeper or lowered its pledge, so acknowledged copies may go too.
 	Released bool
-	Sound    []HeldShelf
-	Damaged  []store.ID
+	// Final says that the archive is closed and this keeper has its whole list, so no entry is on its way.
+	Final   bool
+	Sound   []HeldShelf
+	Damaged []store.ID
 }
 
 // RepairNeed is a shelf that needs something done.
@@ -145,6 +147,8 @@ func (s *survey) need(held HeldShelf) RepairNeed {
 // keepers take only a limited amount of such shelves, and so it may have to stay.
 func (s RepairInput) unlistedNeed(held HeldShelf) RepairKind {
 	switch {
+	case s.Final && s.Excess > 0:
+		return HandOver
 	case held.Unacknowledged && s.Excess > 0:
 		return Evict // its station will find another holder
 	case held.Unacknowledged:
