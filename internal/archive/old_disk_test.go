@@ -98,7 +98,6 @@ func (s *swarm) revokeAndRollBack(meanwhile func()) {
 
 // rollBackAfter has the origin's disk forget some steps, and leaves all keepers off.
 func (s *swarm) rollBackAfter(steps func()) {
-	s.awaitAdmin(s.origin) // a snapshot from before the first start is no rollback that anybody could notice
 	s.origin.stop()
 	snapshot := s.origin.cfg.Dir
 	s.origin.cfg.Dir = s.t.TempDir()
@@ -109,6 +108,7 @@ func (s *swarm) rollBackAfter(steps func()) {
 		h.stop()
 	}
 	s.origin.stop()
+	time.Sleep(2 * tick) // on a fast disk, the steps fit into the tick within which a new keeper counts as having stayed on
 	s.origin.cfg.Dir = snapshot
 	s.origin.start()
 }
