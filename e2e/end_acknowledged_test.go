@@ -30,6 +30,9 @@ func TestAnEndIsConfirmedOnceOneKeeperHasIt(t *testing.T) {
 	origin.control("end", "", http.StatusNoContent)
 	keepers[2].kill()
 	origin.control("reopen", "", http.StatusInsufficientStorage)
+	openConsole(origin).waitText("warnings", "not saved on any other computer yet")
+	keepers[0].startAgain()
+	eventually(t, "the warning to end", func() bool { return !origin.warns("end-only-here") })
 }
 
 func TestViewersAreToldThatAnEndIsUnsureWhileTheOtherOriginIsSilent(t *testing.T) {

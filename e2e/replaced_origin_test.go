@@ -15,12 +15,15 @@ func showAtPair(t *testing.T) (first, backup *node) {
 	return first, backup
 }
 
+// starts counts how often an origin's process has been ready.
+func (n *node) starts() int { return strings.Count(n.stdout.String(), `"event":"ready"`) }
+
 // replaceFirst follows the manual: once the backup has the show, the first origin's command runs on the key alone, with --backup added.
 func replaceFirst(t *testing.T, first, backup *node, more ...string) *node {
 	first.kill()
 	backup.waitActing(true)
 	n := first.startAgain(append(more, "--http", ownPort(t), "--data", folderWithKeyOf(t, first), "--backup", first.Link)...)
-	eventually(t, "it to start again in the other role", func() bool { return strings.Count(n.stdout.String(), `"event":"ready"`) == 2 })
+	eventually(t, "it to start again in the other role", func() bool { return n.starts() == 2 })
 	eventually(t, "the two to meet", func() bool { return n.pair().Present && backup.pair().Present })
 	n.waitSecretsConfirmed()
 	n.Token = first.Token
@@ -51,5 +54,23 @@ func TestAReplacementsUsualReopenFlagUndoesNoEnd(t *testing.T) {
 	waitDecided("2 Mbps Over", replacement)
 	if !replacement.warns("ended") || !backup.warns("ended") {
 		t.Error("the broadcast is open again")
+	}
+}
+
+func TestARepairedFirstOriginLeavesTheShowWithItsReplacement(t *testing.T) {
+	t.Parallel()
+	first, backup := showAtPair(t)
+	third := ownPort(t)
+	replacement := replaceFirst(t, first, backup, "--listen", third, "--advertise", third)
+	feed(t, replacement, 'a')
+	startViewer(t, replacement.Link).waitState("live") // it knows the new address, and so can report the next failure
+	backup.kill()
+	replacement.waitActing(true)
+	replacement.waitState("live")
+	repaired := first.startAgain("--http", ownPort(t))
+	eventually(t, "one of them to change its role", func() bool { return repaired.starts()+replacement.starts() > 3 })
+	eventually(t, "the two to meet", func() bool { return repaired.pair().Present })
+	if !repaired.pair().IsBackup || replacement.starts() != 2 {
+		t.Errorf("the two have %+v and %+v", repaired.pair(), replacement.pair())
 	}
 }

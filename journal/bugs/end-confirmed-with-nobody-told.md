@@ -8,6 +8,8 @@
 
 **Fix.** If the broadcast has a backup or keepers, the control succeeds only once the other origin or one keeper has the decision. Otherwise it answers 507, which already meant "in effect, but not saved". A status of 4xx would say that nothing was done, and `curl --retry` would repeat a 503 or 504, perhaps over a later decision.
 
+A tester found that the console wiped that answer within a second. So a warning now stands until another computer has the decision.
+
 **Tests.** TestAnEndIsConfirmedOnlyOnceTheOtherOriginHasIt and TestAnEndIsConfirmedOnceOneKeeperHasIt.
 
 **Cost.** The answer takes up to 4 s while nobody answers. After a takeover with no keepers it is always 507.

@@ -10,7 +10,9 @@
 
 At a folder's first start with `--backup`, `--reopen` now counts as old, since the command may be the other origin's.
 
-**Tests.** TestAReplacementWithBackupTakesTheFirstOriginsRole and TestAReplacementsUsualReopenFlagUndoesNoEnd.
+A first version let only an origin with `--backup` change its seat. A tester then brought the repaired first origin back, and the replacement restarted while it was on air. Now the origin with less of the show gives way, if its link names two origins.
+
+**Tests.** TestARepairedFirstOriginLeavesTheShowWithItsReplacement, TestAReplacementWithBackupTakesTheFirstOriginsRole and TestAReplacementsUsualReopenFlagUndoesNoEnd.
 
 **Cost.** The replacement is ready twice, a moment apart, and drops an encoder that has connected in between. With `--stdin` it exits instead, and says to start it again.
 

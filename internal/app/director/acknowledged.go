@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/tree/decision"
@@ -22,13 +23,42 @@ const acknowledgeWithin = 3 * time.Second
 var errUnacknowledged = fmt.Errorf("the change is in effect here, but %w on any other computer, since neither a keeper nor a second origin answers. "+
 	"Leave this origin running until one does, or press the same button at the other origin", httpapi.ErrNotSaved)
 
+var unacknowledged = health.Warning{
+	Code: "end-only-here", Severity: health.Degraded,
+	Text:   "You ended or reopened the show, and that is not saved on any other computer yet. It would be lost with this one.",
+	Advice: "Leave this origin running, and start a keeper or the other origin.",
+}
+
+// checkAcknowledged warns for as long as the last end or reopening is on this computer alone.
+func (d *Director) checkAcknowledged(ctx context.Context) error {
+	end := d.Decisions().Get(decision.End)
+	acknowledged := d.awaitAcknowledgement(ctx)
+	if !acknowledged || end == d.Decisions().Get(decision.End) { // a later one has a check of its own
+		d.onlyHere.Store(!acknowledged)
+		d.cfg.Health.RaiseIf(!acknowledged, unacknowledged)
+	}
+	if !acknowledged {
+		return errUnacknowledged
+	}
+	return nil
+}
+
+// keepChecking ends that warning when it can.
+func (d *Director) keepChecking(ctx context.Context) {
+	for wait.For(ctx, time.Second) {
+		if d.onlyHere.Load() {
+			d.checkAcknowledged(ctx)
+		}
+	}
+}
+
 // awaitAcknowledgement reports whether the other origin or a keeper has the last end or reopening, or the broadcast has neither.
-func (d *Director) awaitAcknowledgement() bool {
+func (d *Director) awaitAcknowledgement(ctx context.Context) bool {
 	set, archive := d.Decisions(), d.parts.Archive
 	if set.Get(backupKey).Value == "" && !archive.KnowsKeepers() {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), acknowledgeWithin)
+	ctx, cancel := context.WithTimeout(ctx, acknowledgeWithin)
 	defer cancel()
 	var byKeeper atomic.Bool
 	go func() { byKeeper.Store(archive.AwaitKeeper(ctx, catalogue.SettingOf(set.Get(decision.End)))) }()

@@ -3,6 +3,7 @@ package director
 // How a control becomes a decision.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -162,8 +163,8 @@ func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 		err = d.secure()
 		saving.Wait()
 	}
-	if err == nil && !d.awaitAcknowledgement() {
-		return errUnacknowledged
+	if err != nil {
+		return err
 	}
-	return err
+	return d.checkAcknowledged(context.Background())
 }

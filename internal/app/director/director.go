@@ -65,6 +65,7 @@ type Director struct {
 	log      LogExchange
 	cuts     cutFollower
 
+	onlyHere    atomic.Bool // no other computer has acknowledged the last end or reopening
 	endUntold   atomic.Bool
 	otherSilent atomic.Bool // the broadcast has had another origin, which does not answer
 	programme   atomic.Pointer[encodedNotes]
@@ -131,6 +132,7 @@ func (d *Director) Run(ctx context.Context) error {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() { d.keepSaving(ctx) })
+	saving.Go(func() { d.keepChecking(ctx) })
 	tick := time.NewTicker(time.Second / 4)
 	defer tick.Stop()
 	for {

@@ -1,7 +1,8 @@
 package origin
 
 // The two origins must differ in which is the backup. If the first is replaced by another with --backup, that finds the seat
-// taken. It then starts again as the first origin, and keeps the link that it was given.
+// taken. It then starts again as the first origin, and keeps the link that it was given. If the old first origin returns
+// after that, it takes the backup's seat in the same way.
 
 import (
 	"context"
@@ -42,8 +43,8 @@ func (o *origin) chooseSeat() {
 }
 
 // watchSeat returns failover.BroadcasterConfig.OnSeatTaken.
-func (o *origin) watchSeat() func() {
-	if o.cfg.Backup == nil {
+func (o *origin) watchSeat() func(tie bool) {
+	if o.cfg.Backup == nil && (len(o.Link.Origins) < 2 || o.cfg.Stdin != nil) {
 		return nil
 	}
 	taken := make(chan struct{}, 1)
@@ -51,11 +52,15 @@ func (o *origin) watchSeat() func() {
 		select {
 		case <-taken:
 			o.Log.Info("another origin with the same role is running, so this one starts again in the other role", "backup", !o.isBackup)
-			o.record.update(func(s *recordState) { s.ReplacesFirst = o.isBackup })
+			o.record.update(func(s *recordState) { s.ReplacesFirst = o.isBackup && o.cfg.Backup != nil })
 			return errSeatTaken
 		case <-ctx.Done():
 			return nil
 		}
 	})
-	return func() { signal(taken) }
+	return func(tie bool) {
+		if !tie || o.cfg.Backup != nil {
+			signal(taken)
+		}
+	}
 }

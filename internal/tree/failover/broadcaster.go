@@ -53,8 +53,9 @@ type BroadcasterConfig struct {
 	OnOthersChunk func(*chunk.Chunk)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
 	OnDuty func(acting bool, why Cause)
-	// OnSeatTaken, if set, is told that another origin runs with the same value of Backup, and that this one should change it. It must not block.
-	OnSeatTaken func()
+	// OnSeatTaken, if set, is told that another origin runs with the same value of Backup, and that this one should change it.
+	// tie says that the other is told so too. It must not block.
+	OnSeatTaken func(tie bool)
 	// KnowsLess, if set, reports whether the node has yet to catch up with something else that the other origin knows.
 	// It then takes the show only if viewers need it to. It must not block.
 	KnowsLess func() bool

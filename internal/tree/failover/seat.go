@@ -1,24 +1,42 @@
 package failover
 
 import (
+	"cmp"
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // A broadcast has two seats, the first origin's and the backup's. Chunk numbers and decisions tell the origins apart by their seats,
 // so two in one seat never work together.
 
-// onSameSeat takes a verified beacon from an origin in this one's seat. Of two backups, the one that does not act gives way, and otherwise that with
-// the higher name. Of two first origins both are told, since only one that was started as a backup can change.
+// onSameSeat takes a verified beacon from an origin in this one's seat. The one with less of the show gives way.
+// Of two equal backups that is the one with the higher name. Two equal first origins are both told, since one may be unable to change.
 func (b *Broadcaster) onSameSeat(now unit.Instant, from netip.AddrPort, m *wire.Beacon) {
-	acts, otherActs := b.duty() != wire.StandingBy, m.Duty != wire.StandingBy
-	givesWay := !b.cfg.Backup || otherActs && !acts || otherActs == acts && b.cfg.Self.String() > m.From.String()
+	order := cmp.Compare(shareOfShow(b.duty(), b.Feed.silence(now)), shareOfShow(m.Duty, m.Silence))
+	if order == 0 && b.cfg.Backup {
+		order = cmp.Compare(m.From.String(), b.cfg.Self.String())
+	}
 	switch _, fresh := b.partner.trip(now, m); {
-	case !fresh || !givesWay:
+	case !fresh || order > 0:
 		b.partner.challenge(now, from, m)
 	case m.Duty != wire.Leaving && b.cfg.OnSeatTaken != nil:
-		b.cfg.OnSeatTaken()
+		b.cfg.OnSeatTaken(order == 0)
 	}
+}
+
+// shareOfShow ranks an origin by what viewers would lose if it started again.
+func shareOfShow(duty wire.Duty, sourceSilent time.Duration) int {
+	switch {
+	case duty == wire.StandingBy:
+		return 0
+	case duty != wire.Acting:
+		return 1
+	case sourceSilent >= tuning.SourceLostAfter:
+		return 2
+	}
+	return 3
 }
