@@ -25,6 +25,9 @@ func replaceFirst(t *testing.T, first, backup *node, more ...string) *node {
 	n := first.startAgain(append(more, "--http", ownPort(t), "--data", folderWithKeyOf(t, first), "--backup", first.Link)...)
 	eventually(t, "it to start again in the other role", func() bool { return n.starts() == 2 })
 	eventually(t, "the two to meet", func() bool { return n.pair().Present && backup.pair().Present })
+	if !n.takesToken(n.Token) {
+		t.Error("the token that it first printed does not work")
+	}
 	n.waitSecretsConfirmed()
 	n.Token = first.Token
 	return n
@@ -72,5 +75,16 @@ func TestARepairedFirstOriginLeavesTheShowWithItsReplacement(t *testing.T) {
 	eventually(t, "the two to meet", func() bool { return repaired.pair().Present })
 	if !repaired.pair().IsBackup || replacement.starts() != 2 {
 		t.Errorf("the two have %+v and %+v", repaired.pair(), replacement.pair())
+	}
+}
+
+func TestAThirdOriginKeepsItsRole(t *testing.T) {
+	t.Parallel()
+	first, backup := showAtPair(t)
+	third := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", ownPort(t))
+	played := arrivals(t, startViewer(t, first.Link))
+	eventually(t, "five more seconds of the show", func() bool { return len(played()) > 5 })
+	if starts := third.starts() + backup.starts(); starts > 6 { // a busy computer may silence the first origin for a moment
+		t.Errorf("the two backups have started %d times", starts)
 	}
 }

@@ -229,3 +229,34 @@ func TestARestoredOriginShowsNothingFromItsStandardInputUntilItIsConfirmed(t *te
 	restored.control("keep-secrets", "", http.StatusNoContent)
 	restored.waitState("live")
 }
+
+func TestAPrintedTokenOutlastsARestartDuringTheHold(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	first.stop()
+	restored := startOrigin(t, "--data", folderWithKeyOf(t, first))
+	eventually(t, "the seal", func() bool {
+		names, _ := os.ReadDir(filepath.Join(restored.Data, "archive/seal"))
+		return len(names) == 2
+	})
+	restored.stop()
+	if again := restored.startAgain(); !again.warns("secrets-held") || !again.takesToken(restored.Token) {
+		t.Error("the hold is over, or the token that was first printed does not work")
+	}
+}
+
+// The first call may come before the archive is open, and so fail.
+func TestKeepingTheSecretsAtOnceOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t)
+	first.stop()
+	restored := startOrigin(t, "--data", folderWithKeyOf(t, first)).keepSecrets()
+	eventually(t, "the seal", func() bool {
+		names, _ := os.ReadDir(filepath.Join(restored.Data, "archive/seal"))
+		return len(names) == 2
+	})
+	restored.stop()
+	if restored.startAgain().warns("secrets-held") {
+		t.Error("it holds them again")
+	}
+}

@@ -8,6 +8,8 @@
 
 **Fix.** That exception is gone, with the list of headers that told a proxy from a local caller. Standard input waits too, except at a backup, where it could block an encoder that feeds both origins. The token that is printed at such a start still works at once. A held caller now waits for 10 s before it is refused, so that an encoder which starts with a new backup survives.
 
-**Tests.** TestARestoredOriginTakesNoOldSecretThroughATunnel, TestARestoredOriginShowsNothingAfterAnEndThatItsKeepersHave and TestARestoredOriginShowsNothingFromItsStandardInputUntilItIsConfirmed.
+A tester found two slips in that. A token that was printed before a restart during the hold was refused, and a confirmation that the disk had refused was never saved. The first works again, and the second is tried until it is saved.
+
+**Tests.** TestAPrintedTokenOutlastsARestartDuringTheHold, TestKeepingTheSecretsAtOnceOutlastsARestart, TestARestoredOriginTakesNoOldSecretThroughATunnel, TestARestoredOriginShowsNothingAfterAnEndThatItsKeepersHave and TestARestoredOriginShowsNothingFromItsStandardInputUntilItIsConfirmed.
 
 **Cost.** After a restore with no peer in reach, the operator must choose "Keep the old stream key" even for a local encoder. After a plain restart with every peer off, a local encoder waits for 2 s. The source of the fault tests had relied on the exception, and now uses the token that each start prints.

@@ -11,6 +11,7 @@
 At a folder's first start with `--backup`, `--reopen` now counts as old, since the command may be the other origin's.
 
 A first version let only an origin with `--backup` change its seat. A tester then brought the repaired first origin back, and the replacement restarted while it was on air. Now the origin with less of the show gives way, if its link names two origins.
+A third origin then changed seats twelve times a second. So a backup keeps its seat while it hears a first origin (TestAThirdOriginKeepsItsRole).
 
 **Tests.** TestARepairedFirstOriginLeavesTheShowWithItsReplacement, TestAReplacementWithBackupTakesTheFirstOriginsRole and TestAReplacementsUsualReopenFlagUndoesNoEnd.
 

@@ -24,6 +24,9 @@ type ownToken struct {
 func sha256Of(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 
 func (o *origin) makeOwnToken() {
+	if o.isOwnToken(o.hold.printed) { // from before it changed its seat
+		return
+	}
 	o.hold.printed = rand.Text()
 	made := max(o.Hooks.Wall(time.Now()).UnixNano(), o.secrets.key.Load().Chosen.Token)
 	o.record.update(func(s *recordState) {

@@ -20,7 +20,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := director.CheckRate("--stream", cfg.Rate, cfg.Upload); err != nil {
 		return err
 	}
-	for o := (&origin{cfg: cfg}); ; o = (&origin{cfg: cfg, isBackup: !o.isBackup, reseated: true}) {
+	for o := (&origin{cfg: cfg}); ; o = (&origin{cfg: cfg, isBackup: !o.isBackup, reseated: true, hold: secretHold{printed: o.hold.printed}}) {
 		err := o.run(ctx)
 		if !errors.Is(err, errSeatTaken) || cfg.Stdin != nil { // that cannot be read twice
 			return err

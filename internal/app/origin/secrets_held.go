@@ -36,7 +36,9 @@ type secretHold struct {
 	vouched bool
 	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
 	keptByOperator atomic.Bool
-	// printed is the token that was made for this run, if any.
+	// unsaved says that the hold is over, and that the disk does not say so yet.
+	unsaved atomic.Bool
+	// printed is the token that was made for this process, if any.
 	printed string
 	// asked is closed once the peers have answered, or have had their time. A snapshot of a whole disk looks like a plain restart, so each start asks.
 	asked    <-chan struct{}
@@ -61,7 +63,7 @@ func (o *origin) holdOldSecrets() {
 	o.hold.on.Store(held)
 	o.Health.RaiseIf(held, secretsHeld)
 	// A token of the copy's may have leaked like its other secrets.
-	if archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
+	if !o.reseated && (archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path)) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
 		o.forgetOwnTokens()
 	}
 	if held {
@@ -72,16 +74,21 @@ func (o *origin) holdOldSecrets() {
 
 // releaseSecrets ends the hold, and then records that for later starts. Callers do not wait for the disk, which may hang.
 func (o *origin) releaseSecrets() error {
-	if !o.hold.on.Swap(false) {
+	if o.hold.on.Load() {
+		o.hold.unsaved.Store(true)
+		o.hold.on.Store(false)
+		o.hold.answered()
+	}
+	defer o.Health.Clear(secretsHeld.Code)
+	if !o.hold.unsaved.Load() {
 		return nil
 	}
-	o.hold.answered()
-	defer o.Health.Clear(secretsHeld.Code)
 	if err := o.keep.KeepSecrets(); err != nil && !o.hold.vouched { // an archive that is vouched for has nothing to record
-		return fmt.Errorf("the secrets are in use, but %w, so a restart would hold them again: %w", httpapi.ErrNotSaved, err)
+		return fmt.Errorf("the secrets are in use, but %w yet, so a restart would hold them again: %w", httpapi.ErrNotSaved, err)
 	}
 	o.record.update(func(s *recordState) { s.SecretsHeld = false })
 	o.record.awaitWrite()
+	o.hold.unsaved.Store(false)
 	return nil
 }
 
@@ -93,13 +100,13 @@ func (o *origin) confirmSecrets(ctx context.Context) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for asking.Err() == nil && !o.hasHeardPeers() {
+	for asking.Err() == nil && !o.hasHeardPeers() && !o.hold.unsaved.Load() {
 		wait.For(asking, answerPoll)
 	}
 	context.AfterFunc(asking, o.hold.answered) // the next step may hang with the disk
 	o.applyAnswers()
 	o.hold.answered()
-	for o.hold.on.Load() && wait.For(ctx, releasePoll) {
+	for (o.hold.on.Load() || o.hold.unsaved.Load()) && wait.For(ctx, releasePoll) {
 		o.applyAnswers()
 	}
 	return nil
@@ -144,8 +151,8 @@ func (o *origin) tellOfHold() {
 func (o *origin) applyAnswers() {
 	informed := o.peersHaveConfirmed()
 	o.director.CatchUp()
-	if informed {
-		o.releaseSecrets() // if this fails, the next start asks again
+	if informed || o.hold.unsaved.Load() {
+		o.releaseSecrets() // if this fails, the next call tries again
 	}
 }
 
@@ -167,7 +174,8 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 	token := httpapi.TokenOf(r)
 	isValid := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil || o.isOwnToken(token) }
 	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
-	if isValid() && (token == o.hold.printed || !o.hold.bars()) && isValid() {
+	// One that was printed since the restore is no copy's, and the operator needs it to end the hold.
+	if isValid() && (o.isOwnToken(token) && (o.hold.on.Load() || token == o.hold.printed) || !o.hold.bars()) && isValid() {
 		return nil
 	}
 	return httpapi.NoToken
@@ -176,7 +184,9 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 // routeVouching adds the controls by which the operator answers for what no peer can.
 func (o *origin) routeVouching() {
 	httpapi.Control(o.Web, "keep-secrets", func(struct{}) error {
-		o.hold.keptByOperator.Store(o.hold.on.Load())
+		if o.hold.on.Load() {
+			o.hold.keptByOperator.Store(true)
+		}
 		return o.releaseSecrets()
 	})
 	httpapi.Control(o.Web, "vouch", func(struct{}) error { return o.keep.Vouch() })

@@ -23,9 +23,17 @@ func (b *Broadcaster) onSameSeat(now unit.Instant, from netip.AddrPort, m *wire.
 	switch _, fresh := b.partner.trip(now, m); {
 	case !fresh || order > 0:
 		b.partner.challenge(now, from, m)
+	case b.cfg.Backup && b.mayHearFirst(now): // both seats are taken, so it stands by as a third
 	case m.Duty != wire.Leaving && b.cfg.OnSeatTaken != nil:
 		b.cfg.OnSeatTaken(order == 0)
 	}
+}
+
+// mayHearFirst reports whether a backup has lately heard a first origin, or has not run long enough to tell.
+// That origin sends to one backup at a time, so each of two can miss it for PartnerLostAfter.
+func (b *Broadcaster) mayHearFirst(now unit.Instant) bool {
+	heard := b.partner.heardAt != 0 && now.Sub(b.partner.heardAt) < 3*tuning.PartnerLostAfter
+	return heard || now.Add(-b.clock.offset).Sub(b.late.startedAt) < tuning.SeekEvery
 }
 
 // shareOfShow ranks an origin by what viewers would lose if it started again.
