@@ -52,8 +52,8 @@ Two cases stayed open at first, and [a later design](boot-note.md) closed the se
 
 ## Secrets
 
-Refusing every encoder after a restore had been rejected, since a show cannot wait. It need not. The origin prints a token for this run, takes the old secrets from loopback,
-and one click admits them from elsewhere. At first a plain restart did not hold them at all. A snapshot of the whole disk then took a replaced token in its first request, with three keepers up that knew better.
+Refusing every encoder after a restore had been rejected, since a show cannot wait. It need not. The origin prints a token for this run, at first took the old secrets from loopback,
+and one click admits them. At first a plain restart did not hold them at all. A snapshot of the whole disk then took a replaced token in its first request, with three keepers up that knew better.
 One request is enough to end the broadcast.
 
 | At a start on the origin's own disk | Result |
@@ -67,6 +67,10 @@ One request is enough to end the broadcast.
 the stream key was replaced later, and the snapshot is started while no peer answers. The disk is the same bit for bit, the computer has just booted in both, and an encoder sends the same bytes.
 A program must therefore act alike in both. If it refuses, the first history breaks the promise that viewers play again within 5 s of a restarted origin's stream. If it accepts, the second takes a replaced key.
 So refusing is possible here, but only by giving up a promise after one common fault, to guard against three rare things together: a leak, a rollback and silent peers. It stays [a limit](what-an-origin-cannot-know.md#a-rollback-that-looks-like-a-restart).
+
+The proof holds for the token too, since `POST /source` feeds a show with it. Refusing only the other controls until a peer answers was weighed again, and not built.
+It would leave the picture open to the same leak. It would also keep the operator from ending the show on an open console, after any power cut with the peers off.
+What could be closed [has been](bugs/old-secrets-from-own-computer.md): callers on the origin's own computer now wait for those 2 s as well.
 
 ## Wrong guesses
 
