@@ -52,7 +52,7 @@ Nor would even that price close the kind. A snapshot that has the computer's mem
 Lists, editions and the closing [do refuse now](any-start-may-be-old.md) in most of these cases, since the show does not depend on them.
 
 **Where refusing is possible, umbra refuses:** on a copy, on a disk that a note or a checkpoint shows to be behind, after a boot that no peer watched, and after [a break of over a day](boot-note.md#a-day-is-the-longest-that-anybody-can-answer-for).
-The day is a choice, and no part of the proof. It is what lets an operator switch off for the night. An upgrade is excused at any age, because the station files of a release must go on working.
+The day is a choice, and no part of the proof. It is what lets an operator switch off for the night. An upgrade was excused at any age, until [a later design](only-a-brief-break.md) let no break of over 30 s pass for lists.
 
 ## Decisions on both sides of a split, with wrong clocks
 

@@ -15,3 +15,6 @@
 **Cost.** If such a holder really has gone, `get` says so after 10 minutes.
 
 **A later attempt at the rest.** Waiting 10 minutes for every silent holder made TestALastHolderWhoseLineIsFullGivesTheFileLater get its file. It broke four other tests: `get` no longer reported a dead holder's files after 20 s, as the manual promises, and did not turn to another entry that had them. It was not kept. `get` exits with 1 here, and resumes when it is run again.
+
+**Why no wait is right in both cases.** A holder whose every packet is dropped by its own full queue sends the client what a dead one does: nothing. So for any wait, either the dead holder's report comes that late, or a line that is full for longer fails.
+`get` takes the side on which its answer stays true and nothing is lost. Waiting for as long as other peers have heard from the holder was considered and not built: its gossip goes through the same queue, and a holder that is cut off from this client alone would cost each run 10 minutes.

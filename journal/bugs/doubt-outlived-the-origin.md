@@ -7,7 +7,8 @@
 **Cause.** The first exchange gave the keepers a checkpoint with the doubt, and settled it for the origin. The checkpoint without it waited for the next round of gossip.
 
 **Fix.** Before an item is called archived, its holders are given that checkpoint, and those of earlier runs whose doubt was taken back. If that fails, the next item tries again.
+A keeper writes such a checkpoint to its disk before it answers. At first it did so only within 15 s, so a crash of the holders brought the doubt back.
 
-**Test.** TestACopysDoubtDoesNotOutliveItOnceItHasArchivedAFile
+**Test.** TestACopysDoubtDoesNotOutliveItOnceItHasArchivedAFile and TestTheEndOfADoubtOutlastsAKeepersCrash
 
 **Cost.** The first item after such a start waits for one more exchange, and for 2 s at most.

@@ -95,7 +95,14 @@ func (f *Freshness) signCheckpoint(c catalogue.Checkpoint) catalogue.SignedCheck
 }
 
 func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
+	if len(signed) == 0 {
+		return nil
+	}
+	doubts := len(archived.Doubting(f.node.Checkpoints.All()))
 	added, err := f.node.Checkpoints.Add(f.node.Endpoint.Broadcast, signed...)
+	if added && doubts > 0 && len(archived.Doubting(f.node.Checkpoints.All())) < doubts {
+		f.SaveCheckpoints() // or after a crash the doubt would be back, with perhaps no origin left to end it
+	}
 	if added {
 		f.lastNews.Store(int64(f.node.Now()))
 		f.saveClosing() // if this fails, the node tries again as it stops
