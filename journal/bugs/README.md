@@ -27,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's players quit after the encoder had been away for two minutes](gateway-players-quit-in-outage.md)
 - [Firefox missed pictures in the replay of a slow camera with B-frames](firefox-drops-slow-b-frames.md)
 - [`get --replace` overwrote another frame on a drive that ignores case](get-replaces-other-case.md)
+- [`rclone sync` emptied a mirror when the peer lost its line during a listing](list-that-breaks-off-passes-for-whole.md)
 - [A mirror kept a withdrawn frame whose correction came from a Mac](mirror-keeps-withdrawn-form.md)
 - [A mirror on a drive that ignores case had one of two frames](mirror-merges-cases.md)
 - [The keyframe of wanted seconds was not wanted](keyframe-before-the-choice.md)

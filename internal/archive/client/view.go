@@ -134,11 +134,11 @@ func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.I
 			}
 		})
 		for whole := false; !whole; {
-			page, ok := task.Recv(ctx, pages)
+			page, _ := task.Recv(ctx, pages)
 			items, err := v.verify(q, page)
-			if !ok {
+			if page.Next == nil { // the last page, or none
 				fetching.Wait()
-				err = cmp.Or(ctx.Err(), failure)
+				err = cmp.Or(ctx.Err(), failure, err)
 			}
 			if err != nil {
 				yield(catalogue.Item{}, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"umbra/internal/archive/archived"
@@ -37,5 +38,30 @@ func TestAViewThatLagsDoesNotStandInForOneThatFailed(t *testing.T) {
 	first := view(5, 100)
 	if view(4, 90).standsInFor(first) || !view(5, 90).standsInFor(first) || !view(4, 100).standsInFor(first) {
 		t.Error("a view must have the same entries, or be complete for the same time")
+	}
+}
+
+func TestAListThatBreaksOffEndsWithAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { breakListsOff(t, newLibrarians(t).reader()) })
+}
+
+func breakListsOff(t *testing.T, withNoKeepers *Remote) {
+	for sound := range 2 * pagesAhead {
+		asked := 0
+		view := View{
+			remote: withNoKeepers,
+			page: func(context.Context, catalogue.Query) (catalogue.Page, error) {
+				if asked++; asked > sound {
+					return catalogue.Page{}, ErrUnavailable
+				}
+				return catalogue.Page{Next: &catalogue.Cursor{Offset: asked}}, nil
+			},
+		}
+		var last error
+		for _, last = range view.All(t.Context(), catalogue.Query{}) {
+		}
+		if last == nil {
+			t.Errorf("a list that failed after %d pages passes for whole", sound)
+		}
 	}
 }
