@@ -11,3 +11,5 @@
 **Test.** TestOnlyTheOwnerMayKeepABodyWaiting
 
 **Cost.** None. A stranger who keeps sending requests can still hold connections, which is why a public gateway stands behind a cache.
+
+**What a test of this fix found.** The deadline also cancelled a listing that took over 10 s, if its request's body came after the headers. No handler reads that body, so the server read it too late. Any body but a POST's is now read first, and the test covers that.

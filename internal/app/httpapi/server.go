@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -143,8 +144,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			connOf(r).requests++
-			if r.Body != http.NoBody { // the server waits for it even if the handler does not
-				http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout))
+			if err := limitBody(w, r); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
 			}
 			handler.ServeHTTP(w, r)
 		}),
@@ -169,4 +171,17 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	}
 	<-served
 	return nil
+}
+
+// limitBody gives a request's body its time, since the server waits for it even if the handler does not.
+// Only a POST needs its body. Any other is read now, or a slow answer would be cut off when that time is up.
+func limitBody(w http.ResponseWriter, r *http.Request) (err error) {
+	if r.Body == http.NoBody {
+		return nil
+	}
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout))
+	if r.Method != http.MethodPost {
+		_, err = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, maxControlBytes))
+	}
+	return err
 }
