@@ -3,6 +3,7 @@ package secret
 import (
 	"archive/tar"
 	"archive/zip"
+	"compress/gzip"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -160,6 +161,7 @@ func TestAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
 		"a damaged member":               zipWithOddMember(zip.FileHeader{Method: zip.Deflate}, ""),
 		"a ZIP file without its index":   zipped[:len(zipped)-30],
 		"a tar file with a bad header":   strings.TrimRight(tarOf(""), "\x00") + strings.Repeat("\x01", headBytes) + tarOf(keyLine),
+		"two ZIP files in a row":         zipped + zipOf(""),
 		"five layers":                    xzOf(zstdOf(xzOf(zstdOf(zipped)))),
 		"a rare packing in a common one": zipOf("", string(hugeWindow)),
 	} {
@@ -197,5 +199,32 @@ func TestAFolderWithAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
 	}
 	if err := CheckFolder(t.Context(), folder); !errors.Is(err, ErrUnopened) {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestASecretIsFoundInJoinedFiles(t *testing.T) {
+	for name, joined := range map[string]string{
+		"two tar files":            zstdOf(tarOf("a frame")) + zstdOf(tarOf(longLog)),
+		"a program and a ZIP file": "#!/usr/bin/env python3\n" + zipOf(longLog),
+	} {
+		if !holdsSecret(t, joined) {
+			t.Errorf("it was missed in %s", name)
+		}
+	}
+}
+
+func TestSoundFilesAreNotTakenForDamagedOnes(t *testing.T) {
+	var gzipped strings.Builder
+	w := gzip.NewWriter(&gzipped)
+	io.WriteString(w, tarOf("a frame"))
+	w.Close()
+	zeros := string(make([]byte, 1001))
+	for name, content := range map[string]string{
+		"padded gzip": gzipped.String() + zeros, "padded zstd": zstdOf("a log") + zeros, "padded xz": xzOf("a log") + zeros,
+		"gzip that is cut short": gzipped.String()[:gzipped.Len()/2], "a list of nebulae": "PK001+02.1\n",
+	} {
+		if err := checkText(t, content); err != nil {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"compress/bzip2"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -120,35 +121,74 @@ func (s *search) read(stream io.Reader, layers int) {
 	switch {
 	case begins("\x1f\x8b\x08"):
 		if unpacked, err := gzip.NewReader(whole); s.opens(err) {
-			s.read(unpacked, layers-1)
+			s.read(padded{unpacked, whole}, layers-1)
 		}
 	case begins("\xfd7zXZ\x00"):
 		if unpacked, err := xz.NewReader(whole); s.opens(err) {
-			s.read(unpacked, layers-1)
+			s.read(padded{unpacked, whole}, layers-1)
 		}
 	case begins("\x28\xb5\x2f\xfd"), begins("\x50\x2a\x4d\x18"): // pzstd begins with a frame to skip
 		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); s.opens(err) {
 			defer unpacked.Close()
-			s.read(unpacked, layers-1)
+			s.read(padded{unpacked, whole}, layers-1)
 		}
 	case begins("BZh") && s.left <= quickBytes:
 		s.stop(ErrUnfinished) // even the first byte needs a whole block, which takes 30 ms
 	case begins("BZh"):
-		s.read(bzip2.NewReader(whole), layers-1)
-	case begins("PK\x03\x04"), begins("PK00"), begins("PK\x07\x08"): // the others are from zip -s
+		s.read(padded{bzip2.NewReader(whole), whole}, layers-1)
+	case begins("PK\x03\x04"), begins("PK00PK\x03\x04"), begins("PK\x07\x08PK\x03\x04"): // the others are from zip -s
 		content, isFile := stream.(*io.SectionReader)
 		if !isFile {
 			held, _ := io.ReadAll(io.LimitReader(whole, maxInnerZIP))
 			content = io.NewSectionReader(bytes.NewReader(held), 0, int64(len(held)))
 		}
-		s.readZIP(content, layers-1)
-	case isTar(start):
-		members := tar.NewReader(whole)
-		for _, err := members.Next(); s.opens(err); _, err = members.Next() {
-			s.read(members, layers-1)
+		if !s.readZIP(content, layers-1, firstMemberAt(start)) {
+			s.unopened = true // members can be salvaged without the index that belongs to them
 		}
-	case len(start) == headBytes && isText(text):
-		s.readText(transform.NewReader(whole, decoder()))
+	case isTar(start):
+		s.readTars(whole, layers-1)
+	default:
+		if len(start) == headBytes && isText(text) {
+			s.readText(transform.NewReader(whole, decoder()))
+		}
+		if file, isFile := stream.(*io.SectionReader); isFile { // it may be a program with a ZIP file at its end
+			s.readZIP(file, layers-1, 0)
+		}
+	}
+}
+
+// padded unpacks a stream after which there may be zeros, as from a tar program that writes whole blocks.
+type padded struct {
+	unpacked io.Reader
+	packed   *bufio.Reader
+}
+
+func (p padded) Read(to []byte) (int, error) {
+	n, err := p.unpacked.Read(to)
+	if err != nil && !skipZeros(p.packed) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// skipZeros reports whether anything follows them.
+func skipZeros(r *bufio.Reader) bool {
+	for {
+		if b, err := r.ReadByte(); err != nil || b != 0 {
+			return err == nil && r.UnreadByte() == nil
+		}
+	}
+}
+
+// readTars also reads those that were joined to the first.
+func (s *search) readTars(tars *bufio.Reader, layers int) {
+	for more := true; more; {
+		members := tar.NewReader(tars)
+		_, err := members.Next()
+		for ; s.opens(err); _, err = members.Next() {
+			s.read(members, layers)
+		}
+		more = err == io.EOF && skipZeros(tars)
 	}
 }
 
@@ -170,14 +210,28 @@ func isTar(start []byte) bool {
 	return err == nil
 }
 
-func (s *search) readZIP(content *io.SectionReader, layers int) {
+// firstMemberAt returns where the data begins that follows a ZIP file's first header.
+func firstMemberAt(start []byte) int64 {
+	const lengthsAt, headerBytes = 26, 30
+	at := bytes.Index(start, []byte("PK\x03\x04"))
+	if len(start) < at+headerBytes {
+		return 0
+	}
+	lengths := start[at+lengthsAt:]
+	return int64(at + headerBytes + int(binary.LittleEndian.Uint16(lengths)) + int(binary.LittleEndian.Uint16(lengths[2:])))
+}
+
+// readZIP searches the members in the index at a file's end. It reports whether one of them has its data at first.
+func (s *search) readZIP(content *io.SectionReader, layers int, first int64) (indexed bool) {
 	const encrypted = 1 // a flag of a member, which publishes nothing
 	members, _ := zip.NewReader(content, content.Size())
 	if members == nil {
-		s.unopened = true // its members can be salvaged without the index at its end
-		return
+		return false
 	}
 	for _, packed := range members.File {
+		if at, _ := packed.DataOffset(); at == first {
+			indexed = true
+		}
 		if s.outcome != nil || packed.Flags&encrypted != 0 {
 			continue
 		}
@@ -186,6 +240,7 @@ func (s *search) readZIP(content *io.SectionReader, layers int) {
 			member.Close()
 		}
 	}
+	return indexed
 }
 
 func (s *search) readText(text io.Reader) {
