@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -320,6 +321,11 @@ func TestAnEditionsCopyKeepsCasesApartAndNeedsItsList(t *testing.T) {
 	if len(frames) != 2 || strings.EqualFold(frames[0], frames[1]) {
 		t.Errorf("the mirror has %q", frames)
 	}
+	if _, body := o.get("/archive/edition/" + published.SHA256 + "/north/lights/m31"); !bytes.Equal(body, []byte{2}) {
+		t.Errorf("a file's own name gives %q", body)
+	}
+	list, moved := filepath.Join(mirror, "edition.jsonl"), filepath.Join(t.TempDir(), "list")
+	must(t, errors.Join(os.Rename(list, moved), os.Symlink(moved, list)))
 	archiveText(t, "verify", published.Link, "--dir", mirror)
 	must(t, os.Truncate(filepath.Join(mirror, "edition.jsonl"), 100))
 	o.refused("edition.jsonl", "verify", published.Link, "--dir", mirror)

@@ -84,7 +84,7 @@ func (p *picked) download(dir string, replace bool) error {
 		client.DateAsListed(p.cmd.Context(), p.Remote, p.items)
 	}
 	total := p.totalBytes()
-	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Withdrawn: p.withdrawn, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {
+	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Current: p.coverage.Current, Withdrawn: p.withdrawn, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {
 		if p.cmd.Context().Err() == nil {
 			p.report("fetched", it, filepath.Join(dir, name), err)
 		}

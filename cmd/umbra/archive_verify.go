@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -92,7 +93,7 @@ func (p *picked) verifyFiles(dir string, wanted []string) error {
 		return err
 	}
 	defer root.Close()
-	if content, err := root.ReadFile(edition.FileName); p.edition != nil && !errors.Is(err, os.ErrNotExist) {
+	if content, err := os.ReadFile(filepath.Join(dir, edition.FileName)); p.edition != nil && !errors.Is(err, os.ErrNotExist) {
 		if err == nil {
 			_, err = edition.Open(content)
 		}

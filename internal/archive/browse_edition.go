@@ -21,7 +21,7 @@ const sumsFile = client.SumsFile
 
 type openedEdition struct {
 	*edition.Edition
-	plain, forWget func() editionNames
+	plain, apart, forWget func() editionNames
 }
 
 // editionNames are the names that an edition's files get on disk.
@@ -30,13 +30,22 @@ type editionNames struct {
 	files []namedItem // in the order of those names
 }
 
+// from returns the files from a file on, or from a folder's first. It is empty if there is no such file or folder.
+func (n editionNames) from(wanted string) []namedItem {
+	first, isFile := slices.BinarySearchFunc(n.files, wanted, func(f namedItem, name string) int { return strings.Compare(f.as, name) })
+	rest, isFolder := n.files[first:], wanted == "" || strings.HasSuffix(wanted, "/")
+	if isFile || isFolder && len(rest) > 0 && strings.HasPrefix(rest[0].as, wanted) {
+		return rest
+	}
+	return nil
+}
+
 // namesIn returns a function that names an edition's files once, when it is first called.
-func namesIn(e *edition.Edition, adapt func(string) string) func() editionNames {
+func namesIn(e *edition.Edition, adapt func([]string) []string) func() editionNames {
 	return sync.OnceValue(func() editionNames {
-		n := editionNames{names: client.KeepCasesApart(e.Names())}
+		n := editionNames{names: adapt(e.Names())}
 		for i, name := range n.names {
-			n.names[i] = adapt(name)
-			n.files = append(n.files, namedItem{e.Items[i], n.names[i]})
+			n.files = append(n.files, namedItem{e.Items[i], name})
 		}
 		slices.SortFunc(n.files, func(a, b namedItem) int { return strings.Compare(a.as, b.as) })
 		return n
@@ -78,7 +87,13 @@ func (s *browser) openEdition(ctx context.Context, archive httpSource, text stri
 		if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
 			return e, err
 		}
-		e.plain, e.forWget = namesIn(e.Edition, func(name string) string { return name }), namesIn(e.Edition, client.ForWget)
+		e.plain, e.apart = namesIn(e.Edition, slices.Clip), namesIn(e.Edition, client.KeepCasesApart)
+		e.forWget = namesIn(e.Edition, func(names []string) []string {
+			for i, name := range client.KeepCasesApart(names) {
+				names[i] = client.ForWget(name)
+			}
+			return names
+		})
 		return e, nil
 	})
 	if errors.Is(err, edition.ErrUnknown) && !errors.Is(err, client.ErrNotCurrent) || errors.Is(err, edition.ErrInvalid) {
@@ -92,11 +107,14 @@ func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive 
 	if err != nil {
 		return err
 	}
-	wanted, naming := r.PathValue("path"), e.plain
-	if isWget(r) && client.ForWget(wanted) == wanted { // it may also be given a file's plain address
+	wanted, naming := r.PathValue("path"), e.apart
+	if isWget(r) {
 		naming = e.forWget
 	}
 	named := naming()
+	if wanted != edition.FileName && wanted != sumsFile && len(named.from(wanted)) == 0 {
+		named = e.plain() // each file also answers at the name that the edition gives it
+	}
 	own := func(name string) ([]byte, child) {
 		content := e.File
 		if name == sumsFile {
@@ -104,8 +122,7 @@ func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive 
 		}
 		return content, child{name, head{int64(len(content)), catalogue.Nanos(e.Published)}}
 	}
-	first, isFile := slices.BinarySearchFunc(named.files, wanted, func(f namedItem, name string) int { return strings.Compare(f.as, name) })
-	switch rest := named.files[first:]; {
+	switch rest := named.from(wanted); {
 	case wanted == edition.FileName || wanted == sumsFile:
 		if content, file := own(wanted); r.Method == methodPropfind {
 			writeProperties(w, r, file, nil)
@@ -113,9 +130,9 @@ func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive 
 			asDownload(w, wanted)
 			serveContent(w, r, file.head, bytes.NewReader(content))
 		}
-	case isFile:
+	case len(rest) > 0 && rest[0].as == wanted:
 		return s.serveOfEdition(w, r, archive, rest[0].Item, path.Base(wanted))
-	case len(rest) > 0 && strings.HasPrefix(rest[0].as, wanted) && (wanted == "" || strings.HasSuffix(wanted, "/")):
+	case len(rest) > 0:
 		var children []child
 		for ; len(rest) > 0 && strings.HasPrefix(rest[0].as, wanted); rest = rest[1:] {
 			if name := childOf(rest[0].as, strings.Count(wanted, "/")); len(children) == 0 || name != children[len(children)-1].name {

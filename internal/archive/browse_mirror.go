@@ -248,12 +248,21 @@ func (s *browser) checkSameBroadcast(r *http.Request, empty bool) error {
 }
 
 func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive httpSource, folder, name string) error {
+	as := name
+	if plain, marked := client.BehindCaseMark(name); marked { // which spares each of many such files a look through the whole folder
+		_, same, _, err := s.wholePage(r, archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{folder + name}}, Limit: 1})
+		if err != nil {
+			return err
+		} else if len(same) == 0 {
+			name = plain
+		}
+	}
 	original, evident := client.NameBehind(name)
 	if !evident {
 		if it, err := s.findChild(r, archive, folder, name); err != nil {
 			return err
 		} else if it.File != nil {
-			return s.serveByName(w, r, archive, it, name)
+			return s.serveByName(w, r, archive, it, as)
 		}
 	}
 	// A name in the archive may itself look like that of an older version.
@@ -277,7 +286,7 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 	}
 	switch i := find(name); {
 	case i >= 0:
-		return s.serveByName(w, r, archive, items[i], name)
+		return s.serveByName(w, r, archive, items[i], as)
 	case find(name+"/") >= 0:
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusTemporaryRedirect)
 		return nil
@@ -287,7 +296,7 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 		if it, err := s.findChild(r, archive, folder, name); err != nil {
 			return err
 		} else if it.File != nil {
-			return s.serveByName(w, r, archive, it, name)
+			return s.serveByName(w, r, archive, it, as)
 		}
 	}
 	return absent(view.Coverage, "file")

@@ -10,4 +10,6 @@
 
 **Tests.** TestAnItemInAnotherCaseIsNotReplaced and TestAMarkedFilePassesIfAnotherItemHasItsNameInAnotherCase
 
-**Cost.** On Windows, macOS and cards, each replaced file takes two more searches.
+**Cost.** On Windows, macOS and cards, each replaced file takes one or two more searches.
+
+**What a test of this fix found.** A withdrawn frame was protected from its correction in another case. Only listed items count now. Only the outside script shows that.

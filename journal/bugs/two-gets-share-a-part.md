@@ -12,4 +12,6 @@ A lock for the folder was rejected, since a fetch of days would keep out a fetch
 
 **Test.** TestARunNamesOnlyTheFileThatItHasChecked
 
-**Cost.** Each file is renamed twice. A kill between the two leaves a hidden file, and the item is fetched again.
+**Cost.** Each file is renamed twice. Each folder is listed once.
+
+**What a test of this fix found.** Eight kills left 13 files under runs' own names, for good. A run now gives those in its folders their shared names back, and so resumes them.

@@ -65,3 +65,9 @@ func eachPart(path string, replace func(key, part string) string) string {
 func besideOtherCase(part string) string {
 	return withSuffix(part, numberedMarkOf(sha256.Sum256([]byte(catalogue.NormalName(part))), 0))
 }
+
+// BehindCaseMark returns the name from which Mark would make a file's name, if that shows in it.
+func BehindCaseMark(part string) (string, bool) {
+	name := numberedMark.ReplaceAllString(part, "")
+	return name, besideOtherCase(name) == part
+}

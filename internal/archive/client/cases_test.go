@@ -33,6 +33,33 @@ func TestAnItemInAnotherCaseIsNotReplaced(t *testing.T) {
 	})
 }
 
+func TestAnOldVersionBesideAMarkedFolderFails(t *testing.T) {
+	items := itemsNamed("lights/a")
+	files := map[string][]byte{"east/" + besideOtherCase("lights") + "/a": contentOf(items[0])}
+	if err := NewFolder(folderWith(t, files), items).Verify(items[0]); err != nil {
+		t.Errorf("the marked folder alone gives %v", err)
+	}
+	files["east/lights/a"] = []byte("?")
+	if err := NewFolder(folderWith(t, files), items).Verify(items[0]); err != ErrDiffers {
+		t.Errorf("with other bytes under the plain name it gives %v", err)
+	}
+}
+
+func TestACurrentListIsNotAskedAgainBeforeAnOlderVersionMovesAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, items := newHolders(t, 1, 0), itemsNamed("a", "a")
+		f, _ := h.fetcher(0)
+		older := items[1]
+		older.Standing = catalogue.Older
+		d := &Download{Fetcher: f, Root: folderWith(t, map[string][]byte{"east/a": contentOf(older)}), Current: true}
+		d.CheckReplace = func(catalogue.Item) error { t.Error("it was asked"); return nil }
+		d.moveAside("linux", target{Item: older, name: "east/aside"}, items[0])
+		if err := compare(d.Root, "east/aside", older); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAMarkedFilePassesIfAnotherItemHasItsNameInAnotherCase(t *testing.T) {
 	items := itemsNamed("LIGHT/001", "Light/001")
 	// A drive that ignores case has both in the folder that was made first.

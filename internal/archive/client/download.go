@@ -45,6 +45,8 @@ type Download struct {
 	Replace bool
 	// CheckReplace, if set, can forbid that for an item.
 	CheckReplace func(catalogue.Item) error
+	// Current says that the items' list was current when the run began. CheckReplace is then asked only just before a file is overwritten.
+	Current bool
 	// Withdrawn are items that an earlier run may have written. One whose name a folder now needs gets its marked name.
 	Withdrawn []catalogue.Item
 	// Timeout is how long to keep retrying a shelf whose holders give nothing. The time for which they have
@@ -219,6 +221,7 @@ func (d *Download) makeFolder(name string) error {
 		err = syncFolder(d.Root, above)
 	}
 	if err == nil {
+		d.releaseClaims(name)
 		d.folders.Store(name, true)
 	}
 	return err
@@ -248,7 +251,7 @@ func (d *Download) moveAside(system string, t target, newest catalogue.Item) {
 // mayBeNewestAgain reports whether a version that the items call older may have got its name back since they were listed.
 // Without a current list, the file's date tells, since a name gets a later one each time that it gets other bytes.
 func (d *Download) mayBeNewestAgain(name string, t target, newest catalogue.Item) bool {
-	if d.CheckReplace == nil || t.Standing != catalogue.Older {
+	if d.Current || d.CheckReplace == nil || t.Standing != catalogue.Older {
 		return false
 	}
 	if newest.Standing == catalogue.Older {
@@ -287,6 +290,8 @@ func (d *Download) done(t target, err error) {
 
 // ErrDiffers says that a file is not the item of its name.
 var ErrDiffers = errors.New("the file here has other bytes")
+
+var errNeedsReplace = fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
 
 // readable is a folder that compare can look into.
 type readable interface {
@@ -328,7 +333,11 @@ func (d *Download) settled(ctx context.Context, t target) bool {
 	case errors.Is(err, fs.ErrNotExist):
 		return false
 	case err == ErrDiffers:
-		if err = d.mayReplace(ctx, t); err == nil {
+		if d.Current && d.Replace {
+			return false
+		} else if d.Current {
+			err = errNeedsReplace
+		} else if err = d.mayReplace(ctx, t); err == nil {
 			return false
 		}
 	case err == nil:
@@ -355,25 +364,24 @@ func (d *Download) mayReplace(ctx context.Context, t target) error {
 	case reason != nil:
 		return fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", ErrDiffers, reason)
 	case !d.Replace:
-		return fmt.Errorf("%w: move it away, or use --replace", ErrDiffers)
+		return errNeedsReplace
 	}
 	return nil
 }
 
 // checkOtherCases fails if the file under a target's name may be that of an item whose name differs only in case.
-func (d *Download) checkOtherCases(ctx context.Context, t target) (reason error) {
+func (d *Download) checkOtherCases(ctx context.Context, t target) error {
 	if t.IsChunk() {
 		return nil
 	}
 	dir, name := d.place(t)
-	_, err := d.Fetcher.Index.Search(ctx, catalogue.Filter{Telescope: t.Entry.Telescope, Name: t.Name}, func(_ catalogue.Signed, items []catalogue.Item) {
-		for _, it := range items {
-			if it.Path() != t.Path() && catalogue.FoldName(it.Path()) == catalogue.FoldName(t.Path()) && compare(dir, name, it) == nil {
-				reason = fmt.Errorf("it is %s, whose name this drive takes for the same. A fetch of both keeps both", it.Path())
-			}
+	listed, err := Select(ctx, d.Fetcher.Index, catalogue.Filter{Telescope: t.Entry.Telescope, Name: t.Name}, nil)
+	for _, it := range listed.Items {
+		if it.Path() != t.Path() && catalogue.FoldName(it.Path()) == catalogue.FoldName(t.Path()) && compare(dir, name, it) == nil {
+			return fmt.Errorf("it is %s, whose name this drive takes for the same. A fetch of both keeps both", it.Path())
 		}
-	})
-	return cmp.Or(reason, err)
+	}
+	return err
 }
 
 // fetchPacked fetches small files that share one shelf.

@@ -124,7 +124,9 @@ func (f *Folder) compare(name string, it catalogue.Item) error {
 	if err == nil {
 		return nil
 	}
-	for _, spelling := range slices.DeleteFunc(f.spellings(name, catalogue.NormalName), func(s string) bool { return s == name }) {
+	// A mirror that deletes nothing may have an old version under the name, beside the marked one.
+	marked := errors.Is(err, fs.ErrNotExist)
+	for _, spelling := range slices.DeleteFunc(f.spellings(name, catalogue.NormalName, marked), func(s string) bool { return s == name }) {
 		if other := compare(f.root, filepath.FromSlash(spelling), it); other == nil {
 			return nil
 		} else if errors.Is(err, fs.ErrNotExist) {
@@ -143,19 +145,23 @@ func (f *Folder) hasOtherForm(it catalogue.Item) bool {
 
 // hasRival reports whether the disk has a folder of that name, or something that some drives cannot tell from it.
 func (f *Folder) hasRival(name string) bool {
-	return slices.ContainsFunc(f.spellings(name, catalogue.FoldName), func(found string) bool {
+	return slices.ContainsFunc(f.spellings(name, catalogue.FoldName, true), func(found string) bool {
 		info, err := f.root.Stat(filepath.FromSlash(found))
 		return found != name || err == nil && info.IsDir()
 	})
 }
 
-// spellings returns the paths on disk that have the same form as name, also with the marks of a mirror.
-func (f *Folder) spellings(name string, form func(string) string) []string {
+// spellings returns the paths on disk that have the same form as name, and if asked also those with the marks of a mirror.
+func (f *Folder) spellings(name string, form func(string) string, marked bool) []string {
 	paths := []string{"."}
 	for part := range strings.SplitSeq(name, "/") {
 		var below []string
+		parts := []string{part}
+		if marked {
+			parts = append(parts, besideOtherCase(part))
+		}
 		for _, dir := range paths {
-			for _, part := range []string{part, besideOtherCase(part)} {
+			for _, part := range parts {
 				for _, found := range f.list(dir)[catalogue.FoldName(part)] {
 					if form(found) == form(part) {
 						below = append(below, path.Join(dir, found))

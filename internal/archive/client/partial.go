@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -71,11 +72,13 @@ func (d *Download) giveName(ctx context.Context, t target, partial string, f *os
 	naming.Lock()
 	defer naming.Unlock()
 	// Another program, or another item on a disk that ignores case, may have taken the name since it was checked.
-	if compare(dir, name, t.Item) == ErrDiffers && d.mayReplace(ctx, t) != nil {
-		dir.Remove(partial)
-		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
+	if compare(dir, name, t.Item) == ErrDiffers {
+		if err := d.mayReplace(ctx, t); err != nil {
+			dir.Remove(partial)
+			return err
+		}
 	}
-	claimed := partial + rand.Text() // no other run touches it there
+	claimed := partial + rand.Text() // no other run puts a file there
 	if err := dir.Rename(partial, claimed); errors.Is(err, fs.ErrNotExist) {
 		return errTaken
 	} else if err != nil {
@@ -90,10 +93,27 @@ func (d *Download) giveName(ctx context.Context, t target, partial string, f *os
 		setDate(dir, claimed, t)
 		err = dir.Rename(claimed, name)
 	}
-	if err != nil {
-		dir.Rename(claimed, partial)
+	if err != nil && errors.Is(dir.Rename(claimed, partial), fs.ErrNotExist) {
+		return errTaken
 	}
 	return err
+}
+
+var claim = regexp.MustCompile(`^(\.umbra-[0-9a-f]{16}\.part)[A-Z2-7]+$`)
+
+// releaseClaims gives the temporary files back their shared names, if a run was killed while it named them. One that still runs takes its file again.
+func (d *Download) releaseClaims(folder string) {
+	dir, err := d.Root.Open(folder)
+	if err != nil {
+		return
+	}
+	names, _ := dir.Readdirnames(0)
+	dir.Close()
+	for _, name := range names {
+		if match := claim.FindStringSubmatch(name); match != nil {
+			d.Root.Rename(filepath.Join(folder, name), filepath.Join(folder, match[1]))
+		}
+	}
 }
 
 func isOpenAs(f *os.File, dir *os.Root, name string) bool {

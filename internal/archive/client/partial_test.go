@@ -14,7 +14,11 @@ import (
 func TestARunNamesOnlyTheFileThatItHasChecked(t *testing.T) {
 	for what, meddle := range map[string]func(root *os.Root, partial string, otherRun func()){
 		"finishes first": func(_ *os.Root, _ string, otherRun func()) { otherRun() },
-		"gives up":       func(root *os.Root, partial string, _ func()) { root.Remove(partial) },
+		"is killed as it names the file": func(root *os.Root, partial string, otherRun func()) {
+			root.Rename(partial, partial+"ABC")
+			otherRun()
+		},
+		"gives up": func(root *os.Root, partial string, _ func()) { root.Remove(partial) },
 		"gives up and tries anew": func(root *os.Root, partial string, _ func()) {
 			root.Remove(partial)
 			root.WriteFile(partial, []byte("a start"), 0o666)
