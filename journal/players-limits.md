@@ -7,8 +7,18 @@ Each figure is from one or two runs on a busy machine. The open faults are among
 A camera with no sound sent a picture every 20 s, and an ordinary one replaced it 2 s after a picture. Players of `/live.ts` also had the exposure before in hand.
 A build began the new camera 3 s after that picture, and not at the exposure's end. mpv then showed it after 16 s in place of 33, and VLC after 21 s in place of 38.
 
-That build was not kept. The exposure's silence had been sent, so the sound's timestamps went back by 17 s, and what players and recordings make of that was not measured.
-It is the most promising cure for `/live.ts`. HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-long-exposure) already.
+The exposure's silence had been sent, so the sound's timestamps went back by 17 s. A second build sent that silence only as time passed, so that nothing went back.
+These are the seconds from the cut to the new camera on `/live.ts`, with exposures of 12 s and a cut 2 s after a picture.
+
+| Build | mpv | VLC |
+| --- | --- | --- |
+| As it is, with or without sound | 17.5 | 21.5 to 22.7 |
+| The exposure ends 2 s after the cut, and the camera has sound | 11.6 | 15.8 |
+| The same with no sound, and silence sent as time passes | 10.4 | 15.7 |
+
+Neither was kept. They save less than one exposure, and stay over the 8 s that count as live, because the player must also finish the exposure before, which it was given long before the cut.
+Only a stream that repeats the picture each second could leave a player nothing to finish. That would drop the camera's sound, which comes with the next picture, and add pictures that the encoder never made.
+HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-long-exposure) already.
 
 ## A change of the sample rate in an exported file
 

@@ -83,7 +83,8 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, sameList bool, err err
 	follows := last != nil && chunk.Follows(last.seq, c.Seq)
 	continues := follows && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
 
-	if newRun && !last.precedes(number, breaks) { // its origin has not heard how far another run had counted
+	canLeap := newRun && c.Counts.Sequence != 0 && last.header.Counts().Sequence != 0 // an origin signs no counts that came with the source
+	if canLeap && !last.precedes(number, breaks) {                                    // its origin has not heard how far another run had counted
 		m.settings, m.awaited = nil, m.awaited+1
 		return nil, false, nil
 	}

@@ -200,6 +200,18 @@ func TestAGatewayRefusesNumbersThatFallAndHasTheOriginLeap(t *testing.T) {
 	})
 }
 
+// POST /source passes on chunks that another broadcast has numbered. No word can make their origin leap.
+func TestAGatewayAwaitsNoLeapOfNumbersThatTheOriginDidNotGive(t *testing.T) {
+	var maker fileMaker
+	for epoch, sequence := range []uint32{900, 500} {
+		c := chunkOf(0, second(t, 0, true, func(c *media.Content) { c.Stretch, c.Sequence = 1, sequence }))
+		c.Seq = chunk.Number(uint32(1+2*epoch), 1)
+		if f, _, err := maker.next(c); f == nil || f.number != uint64(sequence) {
+			t.Fatalf("it does not list segment %d (%v)", sequence, err)
+		}
+	}
+}
+
 func TestGatewaysAgreeAfterARestartWithTheClockSetBack(t *testing.T) {
 	runs := restarts(t, func(last *media.Counter) media.Counter {
 		return media.Counter{Numbering: media.Numbering{Newest: last.Numbering.Newest}, Timeline: media.Timeline{Reached: last.Timeline.Reached}}

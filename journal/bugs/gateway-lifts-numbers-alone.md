@@ -11,3 +11,4 @@
 **Test.** TestAGatewayRefusesNumbersThatFallAndHasTheOriginLeap and TestAnOriginHearsOfTheCountsThatAGatewayShowsIt.
 
 **Cost.** A gateway that gets the stream but cannot reach the origin refuses its playlist after ten such chunks, until it can, or until it is restarted.
+An origin cannot raise numbers that came with its source, as when it is fed a recording of `/played` twice. A gateway then lists them as they are, and its players must be opened again. TestAGatewayAwaitsNoLeapOfNumbersThatTheOriginDidNotGive covers that.
