@@ -60,6 +60,9 @@ Preferring shallow relays with many free slots made every desk choose the same f
 
 The second queue for addresses that join many times kept schools dark beside free room, so it is off when there is a small picture. Nothing replaces it.
 
+One replacement has been tried. A waiter whose directory counts over `ManyJoins` screens at its address reports its wait divided by their number, in `standing.figures`. TestAnAddressThatJoinsManyTimesLeavesOthersATurn then no longer fails.
+It is not taken yet, because it has been run on nothing else. The origin opens its reserve by the same figure, so a carrier's viewers could wait beside free room. A changed program would still lie about its wait.
+
 ## Two scenarios without a small picture
 
 The guess was that both had the cause above. Neither did.

@@ -19,3 +19,14 @@
 **Cost.** About 1% more full seconds are lost on such lines.
 
 **Test.** TestNewcomersOnOneLineLeaveEverybodyAPicture. TestPhonesAloneOnALineAllKeepAPicture shows what stays open.
+
+## What was left on the real programs
+
+The outside test still failed in 1 run of 8, and once had a viewer dark for 26 s. Its router was a Linux bridge with no address of its own, so its hardware address changed as computers were plugged in.
+
+A program names its line by that address. The directory therefore saw up to three lines, and found three screens in trouble on one of them too late. In 12 traced runs, seconds were dark in just the three that had three lines.
+The long darkness fits a stale ARP entry, since that viewer got no answer to anything once nothing else came to it. That was not captured.
+
+With a fixed address for the bridge, none of the 14 viewers had a dark second in 9 runs. The last release had 3, 24 and 61 in three, all among the later viewers.
+
+**Failed attempt.** A screen began no try for the full picture while its small one met a queue. With the changing address, 1 run of 8 still failed.
