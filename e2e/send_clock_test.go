@@ -97,8 +97,8 @@ func TestTheArchiveSaysThatARecordingsClockWasNeverCompared(t *testing.T) {
 	}
 	line, folder := newDroppingLine(t, origin), t.TempDir()
 	line.down.Store(true)
-	send := func(rtmp string) *node {
-		return startNode(t, umbra(t, "send", line.link, "--key", origin.RTMPURL, "--json", "--data", folder, "--rtmp", rtmp))
+	send := func(rtmp string, more ...string) *node {
+		return startNode(t, umbra(t, append([]string{"send", line.link, "--key", origin.RTMPURL, "--json", "--data", folder, "--rtmp", rtmp}, more...)...))
 	}
 	site := send(anyPort)
 	start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 0, 3)+" -c copy -f flv "+site.RTMPURL)).wait()
@@ -109,7 +109,7 @@ func TestTheArchiveSaysThatARecordingsClockWasNeverCompared(t *testing.T) {
 		must(t, os.Remove(note))
 	}
 	line.down.Store(false)
-	send("off").wait()
+	send("off", "--accept", filepath.Dir(notes[0])).wait() // which says nothing of the clock
 
 	for _, flags := range [][]string{nil, {"--order", "time"}} {
 		said, err := umbra(t, append([]string{"archive", "export", origin.Link, "--json", "--out", filepath.Join(t.TempDir(), "show.mp4")}, flags...)...).CombinedOutput()

@@ -7,6 +7,7 @@
 **Cause.** The sender told the origin that the dates were unchecked, but that mattered only if the show had been off air. Nothing of it was signed.
 
 **Fix.** The chunk's record says so. `export` names those chunks as `date-unknown`, and exits with 1 unless `--order` is given. Any span of time gets a caveat.
+An outside test found that `--accept` hid the mark, since one flag stood for both. The uplink now has two.
 
 **Why the dates stay.** The restart ends the only clock that could have been compared. Refusing the seconds would leave them on one disk, and their owner could still not mend their dates.
 

@@ -208,7 +208,7 @@ func (j judge) fate(s sent.Second) sent.Fate {
 
 func timingOf(s sent.Second, start slicer.Start) offair.Timing {
 	timing := start.Timing(s.Span, start.Made.Add(s.Late), s.Took)
-	timing.Delay, timing.Guessed = s.Delay, s.Undated
+	timing.Delay, timing.Guessed = s.Delay, s.Undated && !s.Accepted
 	return timing
 }
 

@@ -96,6 +96,7 @@ func TestALateSecondIsWantedOnlyIfItWasSurelyOnAir(t *testing.T) {
 		"slow, and ended within it":       {3.5e9, sent.Second{Late: late, Took: 2 * time.Second, Delay: sent.AtSource}, sent.Unwanted},
 		"unexplained across the end":      {10e9, sent.Second{Late: late, Delay: sent.Unexplained}, sent.Doubtful},
 		"unexplained, and on air by both": {50e9, sent.Second{Late: late, Delay: sent.Unexplained}, sent.Wanted},
+		"unchecked, and accepted":         {10e9, sent.Second{Undated: true, Accepted: true}, sent.Wanted},
 		"dated by an unchecked clock":     {10e9, sent.Second{Undated: true}, sent.Doubtful},
 	} {
 		c.second.Span = 900 * time.Millisecond

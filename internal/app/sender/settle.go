@@ -130,7 +130,7 @@ func (c *connection) request(seconds []spool.Second, chunk []byte) uplink.Reques
 		}
 		request.Seconds = append(request.Seconds, uplink.Second{
 			Tape: s.Tape, Number: s.Number, Made: made, Span: s.Span, Lead: s.Lead, Pictures: s.Pictures, Print: s.Print,
-			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated, Former: c.spool.Former(s.ID, ahead+lead),
+			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated, Accepted: s.Accepted, Former: c.spool.Former(s.ID, ahead+lead),
 		})
 	}
 	return request

@@ -57,8 +57,8 @@ func (s *sender) report(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
 		held, answering := s.spool.Status(), s.origins.answering()
 		state := stateOf(answering, time.Since(held.GrewAt) < encoderSilence)
-		if held.Settled > settled || held.Seconds == 0 || state == Offline {
-			settled, movedAt = held.Settled, time.Now()
+		if answered := held.Settled + held.Refused; answered > settled || held.Seconds == held.Refused || state == Offline {
+			settled, movedAt = answered, time.Now()
 		}
 		s.health.RaiseIf(time.Since(movedAt) > stuckAfter, notArchiving)
 		s.warn(held)

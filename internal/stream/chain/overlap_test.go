@@ -172,3 +172,18 @@ func TestAForkOfOtherPicturesIsNoRepeat(t *testing.T) {
 		t.Errorf("its notes are %v", notes)
 	}
 }
+
+// An encoder that repeats a slow camera's frames makes pictures whose bytes are the same in any scene.
+func TestPicturesThatOnlyRepeatTheLastShowNoRepeat(t *testing.T) {
+	places := append(cutAt(1, false, 0, 10, 20, 30, 40), cutAt(2, false, 700, 710, 720, 730)...)
+	read := func(p Place) []uint32 {
+		pictures := readCut(p)
+		if p.Opening == 700 {
+			pictures[8], pictures[9] = 20, 21
+		}
+		return pictures
+	}
+	if notes := PartOf(places, Options{Clocks: ClocksOf(places), Read: read, SeekRepeats: true}).Notes; notes != nil {
+		t.Errorf("its notes are %v", notes)
+	}
+}

@@ -9,8 +9,8 @@ import (
 // Two origins can have the same pictures at dates that are too far apart for twins. Either a recording was played again,
 // or one feed or clock was late. Nothing shows which, so the show keeps both and names them.
 
-// probed is how many chunks at the start of a reel are read. Any two contain the first picture of a chunk of the other origin.
-const probed = 2
+// probed is how many chunks are read at each end of a run. They contain a keyframe, if those are at most 10 s apart.
+const probed = 10
 
 // noteRepeats names what may be a recording that was played again, or one stretch of the source under two clocks.
 func (m *merger) noteRepeats(chosen []*second) {
@@ -24,24 +24,28 @@ func (m *merger) noteRepeats(chosen []*second) {
 	}
 }
 
-// seekRepeats is noteRepeats for runs that have met, or that are cut at different pictures. Of two reels that share pictures,
-// one begins within the other, so it is enough to look for the other's signed openings in the first chunks of each.
+// seekRepeats is noteRepeats for runs that have met, or that are cut at different pictures. Of two runs that share pictures,
+// one begins or ends within the other, so it is enough to look there for the other's signed openings.
+// Only keyframes count, since a picture that repeats the last has the same bytes in any scene.
 func (m *merger) seekRepeats(chosen []*second) {
 	linkable := slices.DeleteFunc(slices.Clone(chosen), func(s *second) bool { return !s.sent.IsZero() || s.reel.first == nil || !s.canLink() })
 	if !slices.ContainsFunc(linkable, func(s *second) bool { return !chunk.SameOrigin(s.Seq, linkable[0].Seq) }) {
 		return
 	}
-	openings, seen := map[uint16][]*second{}, map[*second]int{}
+	openings, left, passed := map[uint16][]*second{}, map[*run]int{}, map[*run]int{}
 	for _, s := range linkable {
-		openings[s.Opening] = append(openings[s.Opening], s)
+		if left[s.run]++; s.Keyframe {
+			openings[s.Opening] = append(openings[s.Opening], s)
+		}
 	}
 	for _, n := range linkable {
-		if seen[n.reel.first]++; seen[n.reel.first] > probed {
+		left[n.run]--
+		passed[n.run]++
+		if passed[n.run] > probed && left[n.run] >= probed || m.notes.has(Repeat, n.Seq) {
 			continue
 		}
 		if same := m.openingWithin(n, openings); same != nil {
 			m.nameRepeat(n, same)
-			seen[n.reel.first] = probed
 		}
 	}
 	for _, n := range m.finder.uncompared {
@@ -57,7 +61,7 @@ func (m *merger) openingWithin(n *second, openings map[uint16][]*second) *second
 	}
 	for _, picture := range pictures {
 		for _, s := range openings[uint16(picture)] {
-			if chunk.SameOrigin(s.Seq, n.Seq) || s.reel.first == n.reel.first {
+			if chunk.SameOrigin(s.Seq, n.Seq) || s.reel.first == n.reel.first || m.notes.has(Repeat, s.Seq) {
 				continue
 			}
 			others := m.finder.read(s.Place)
@@ -69,13 +73,16 @@ func (m *merger) openingWithin(n *second, openings map[uint16][]*second) *second
 	return nil
 }
 
-// nameRepeat names the chunks from n on, for as long as those from same go on too, unless they have been named.
+// nameRepeat names the chunks around n, as far as those around same go on too, unless either has been named.
 func (m *merger) nameRepeat(n, same *second) {
 	onward := func(s *second) *second {
 		if s.next != nil && s.next.countsOn() {
 			return s.next
 		}
 		return nil
+	}
+	for n != same && n.countsOn() && same.countsOn() {
+		n, same = n.before, same.before
 	}
 	for ; n != nil && same != nil; n, same = onward(n), onward(same) {
 		if !m.notes.has(Repeat, n.Seq) && !(n != same && m.notes.has(Repeat, same.Seq)) {

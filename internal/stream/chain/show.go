@@ -88,7 +88,7 @@ type Options struct {
 	Clocks Clocks // of all the broadcast's chunks
 	Order  Order
 	Read   Reader // may be nil
-	// SeekRepeats has Read get the first two chunks of each run, to find pictures that the other origin has at any other date.
+	// SeekRepeats has Read get the first and last chunks of each run, to find pictures that the other origin has at any other date.
 	SeekRepeats bool
 	// EverySender keeps the seconds of a sender that waited while another of its telescope was on air.
 	EverySender bool

@@ -39,6 +39,8 @@ type Second struct {
 	Delay Delay
 	// Undated says that Made may be wrong by any amount, since its clock was never compared with the broadcast's.
 	Undated bool
+	// Accepted says that its sender's user wants it judged by that date all the same.
+	Accepted bool
 	// Former is zero unless Made is by a clock that the broadcast has since left.
 	Former FormerClock
 }

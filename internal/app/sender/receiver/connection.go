@@ -161,7 +161,7 @@ func (c *connection) answer(to io.Writer, request uplink.Request) error {
 		seconds = append(seconds, sent.Second{
 			ID: sent.ID{Tape: s.Tape, Number: s.Number}, Telescope: c.pass.Telescope(),
 			Made: c.timeOf(s.Made), Span: s.Span, Lead: s.Lead, Pictures: s.Pictures, Print: s.Print,
-			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated, Former: s.Former,
+			Late: s.Late, Took: s.Took, Delay: s.Delay, Undated: s.Undated, Accepted: s.Accepted, Former: s.Former,
 		})
 	}
 	if len(request.Chunk) == 0 {

@@ -55,7 +55,7 @@ func (a *account) noteAsked(seconds []sent.Second) {
 // beganOffAir reports whether a second is sure to have nothing from before an end.
 func beganOffAir(s sent.Second, endedAt time.Time) bool {
 	start := offair.At(unit.Instant(s.Made.Add(-s.Lead.Abs()).Sub(endedAt)), 0)
-	start.Guessed = s.Undated
+	start.Guessed = s.Undated && !s.Accepted
 	return offair.Stretch{To: unit.Never}.Judge(start) == offair.OffAir
 }
 

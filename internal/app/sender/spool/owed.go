@@ -24,6 +24,7 @@ type Second struct {
 	Late, Took time.Duration
 	Delay      slicer.Delay
 	Undated    bool
+	Accepted   bool
 }
 
 // describe fills in what the chunk says. pictures stays zero if it has none.
@@ -51,7 +52,7 @@ func (s *Spool) description(c *second) Second {
 	}
 	return Second{
 		ID: c.ID, Made: c.Made.Add(-held), Span: c.span, Lead: c.Lead - held, Pictures: c.pictures, Print: c.print,
-		Late: c.Late, Took: c.Took, Delay: delay, Undated: s.isUndated(c.tape),
+		Late: c.Late, Took: c.Took, Delay: delay, Undated: s.isUndated(c.tape), Accepted: s.isAccepted(c.tape),
 	}
 }
 

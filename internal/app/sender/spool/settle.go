@@ -38,7 +38,7 @@ func (s *Spool) Settle(id sent.ID, fate sent.Fate) {
 		for _, c := range append(s.waitingFor(c), c) {
 			s.setAside(c, s.doubtAbout(c))
 		}
-	case fate == sent.Doubtful && s.isUndated(c.tape):
+	case fate == sent.Doubtful && s.isUndated(c.tape) && !s.isAccepted(c.tape):
 		s.setAside(c, Unchecked)
 	case fate == sent.Doubtful && !s.awaitsExplanation(c):
 		s.setAside(c, Unexplained)
@@ -97,4 +97,4 @@ func (s *Spool) doubtAbout(c *second) Reason {
 func (s *Spool) isAccepted(t *tape) bool { return slices.Contains(s.cfg.Accepted, t.id) }
 
 // isUndated reports whether nothing relates a tape's clock to the broadcast's. The caller holds mu.
-func (s *Spool) isUndated(t *tape) bool { return t != s.own && t.note.Ahead == nil && !s.isAccepted(t) }
+func (s *Spool) isUndated(t *tape) bool { return t != s.own && t.note.Ahead == nil }

@@ -289,7 +289,7 @@ func TestAnUnwantedSecondStaysWhileOneThatDependsOnItMayBeArchived(t *testing.T)
 			}
 		}
 		answer(sent.Unwanted, sent.Unwanted, sent.Unconfirmed)
-		if got := s.Status(); got.Seconds != 3 || got.Unconfirmed != 3 {
+		if got := s.Status(); got.Seconds != 3 || got.Unconfirmed != 3 || got.Refused != 2 {
 			t.Errorf("while the last is unconfirmed it has %+v", got)
 		}
 		answer(sent.Unwanted, sent.Unwanted, sent.Archived)

@@ -179,6 +179,8 @@ type Status struct {
 	LeftOut int
 	// CrowdedOut is the seconds that were not wanted, and that were deleted or never saved because the disk had no room for them.
 	CrowdedOut Loss
+	// Refused counts the owed seconds that are not wanted, unless a later one that depends on them is.
+	Refused int
 	// Unconfirmed counts the owed seconds that wait only for the other origin's word.
 	Unconfirmed int
 	// GrewAt is when the encoder last gave something.
@@ -209,7 +211,9 @@ func (s *Spool) Status() Status {
 	unconfirmed := false
 	for _, c := range slices.Backward(s.owed) {
 		status.Bytes += c.size
-		// One that is owed though it is unwanted waits for the next.
+		if c.answer == sent.Unwanted {
+			status.Refused++
+		}
 		if unconfirmed = c.answer == sent.Unconfirmed || c.answer == sent.Unwanted && unconfirmed; unconfirmed {
 			status.Unconfirmed++
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 // Version is that of the messages. Both ends must have the same.
-const Version = 3
+const Version = 4
 
 // Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
 const Playable = 6 * time.Second
@@ -135,6 +135,7 @@ type Second struct {
 	Late, Took time.Duration
 	Delay      sent.Delay
 	Undated    bool
+	Accepted   bool
 	Former     sent.FormerClock
 }
 
