@@ -11,12 +11,13 @@ import (
 
 var noteTexts = map[chain.Kind]string{
 	chain.Fork:        "two origins had different pictures at once. The file has these, and the other origin's",
-	chain.Repeat:      "their pictures may come twice. A recording was played again, or one origin's clock or feed was far behind the other's",
+	chain.Repeat:      "their pictures may come twice. A recording was played again, one origin's clock or feed was far behind the other's, or a second sender goes back to its keyframe",
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
 	chain.Undated:     "their dates are from a sender's clock that was never compared with an origin's, so they may be in the wrong place. If that clock was right, add --order time",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
 	chain.Late:        "not seen live: their sender brought them later. The file has them in their place",
+	chain.LeadIn:      "kept though another telescope was on air, because the next seconds depend on them. The file steps back in time there",
 	chain.Displaced:   "left out, because another telescope or sender was on air in their place. Give their telescope's name to --telescope to export them",
 	chain.MaybeOffAir: "kept, because by their dates they were on air. But their origin had not heard of an end, and it is unknown how the two origins' clocks compared",
 	chain.MaybeOnAir:  "left out, because by their dates they were off air. But it is unknown how the two origins' clocks compared. 'umbra archive get LINK stream' fetches them",

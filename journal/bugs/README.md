@@ -35,6 +35,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [What a restored origin showed before it heard of the end stayed in the export](restored-origin-named-nothing.md)
 - [A sender said nothing of a card that it could not read, or that hung](sender-hid-a-card-that-it-could-not-read.md)
+- [A sender that had been on air for under a second had its whole tape in the replay](sender-on-air-for-a-moment-kept-whole.md)
 - [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)
 - [The replay lacked the first seconds after a reopening on a slow clock](repeated-reopening-lost-its-date.md)
 - [`export` had seconds twice, and exited with 0](seconds-twice-with-exit-0.md)

@@ -13,4 +13,7 @@ The replay now also brings in a displaced keyframe for seconds that came late, s
 
 **Tests.** TestTheSecondThatAnArchivedOneDependsOnIsNeeded, TestAnUnwantedSecondStaysWhileOneThatDependsOnItMayBeArchived and TestALateSecondInTheShowHasItsKeyframe
 
-**Cost.** The archive can have up to one keyframe interval of a telescope from before the cut to it, but nothing from off air. A reserve owes each second until its next keyframe, for at most 10 s more.
+**Cost.** The archive can have up to one keyframe interval of a telescope from before the cut to it, but nothing from off air. A reserve owes each second until its next keyframe, for at most ten chunks more, so `close` can wait that long after an end.
+The replay can step back by a keyframe interval before late seconds, which `export` names.
+
+**Faults of the fix.** An outside test found that step back unnamed, and a slow camera in reserve warning that nothing was archived. A refusal now counts as an answer.

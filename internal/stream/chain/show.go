@@ -24,6 +24,8 @@ const (
 	Rivals Kind = "rivals"
 	// Late is for a sender's seconds that came too late for viewers. They are in their place.
 	Late Kind = "not-seen-live"
+	// LeadIn is for a sender's seconds that are kept though another source was on air, because late ones cannot be decoded without them.
+	LeadIn Kind = "lead-in"
 	// Displaced is for a sender's seconds that are left out, because another telescope, or another sender of theirs, was on air.
 	Displaced Kind = "displaced"
 	// MaybeOffAir is for chunks whose origin had not heard of an end, and whose clock was never compared for sure with the one that dated it.

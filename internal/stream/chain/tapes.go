@@ -15,12 +15,16 @@ import (
 // withTapes takes the show that the runs give, and all chunks.
 func (m *merger) withTapes(show []*second, all []second, everySender bool) []*second {
 	tapes, best := tapesOf(show, all)
+	wasLive := map[sent.ID]bool{} // in any part, though its best chunk may be a late one
+	for i := range all {
+		wasLive[all[i].sent] = wasLive[all[i].sent] || !all[i].run.late
+	}
 	for _, tape := range tapes {
 		show = inTapeOrder(show, tape, best)
 		// A sender that has been on air waits while a newer one is. The dates of one that has not may be guesses, so all its seconds are kept.
 		aired := false
 		for _, s := range tape {
-			aired = aired || !s.run.late
+			aired = aired || wasLive[s.sent]
 			s.competes = aired && !everySender
 		}
 	}
@@ -29,7 +33,7 @@ func (m *merger) withTapes(show []*second, all []second, everySender bool) []*se
 		show = filled(show, tape, true)
 	}
 	for _, tape := range tapes {
-		show = withLeadIns(filled(show, tape, false), tape)
+		show = m.withLeadIns(filled(show, tape, false), tape)
 		for _, s := range tape {
 			if !s.inShow {
 				m.leaveOut(s, Displaced)
@@ -112,7 +116,7 @@ func filled(show, tape []*second, onlyOnward bool) (full []*second) {
 }
 
 // withLeadIns adds the seconds of a tape that its others in the show cannot be decoded without, though another source was on air then.
-func withLeadIns(show, tape []*second) []*second {
+func (m *merger) withLeadIns(show, tape []*second) []*second {
 	from := len(tape) // the first second that the next one needs, and that may be lacking
 	for i, s := range tape {
 		if s.Keyframe {
@@ -123,14 +127,32 @@ func withLeadIns(show, tape []*second) []*second {
 		if !s.inShow {
 			continue
 		}
+		var added []*second
 		for j := i - 1; j >= from; j-- {
 			if !tape[j].inShow {
 				tape[j].inShow, show = true, slices.Insert(show, slices.Index(show, tape[j+1]), tape[j])
+				added = append(added, tape[j])
 			}
+		}
+		if s.run.late { // viewers saw no such step back
+			m.noteLeadIns(added, show)
 		}
 		from = max(from, i)
 	}
 	return show
+}
+
+// noteLeadIns names such seconds, which are given latest first. Another sender of their telescope may have the very same pictures.
+func (m *merger) noteLeadIns(added, show []*second) {
+	for _, s := range slices.Backward(added) {
+		kind := LeadIn
+		if slices.ContainsFunc(show, func(o *second) bool {
+			return !o.sent.IsZero() && o.telescope == s.telescope && !o.sameTape(s) && s.after(o).Abs() < s.length
+		}) {
+			kind = Repeat
+		}
+		m.notes.add(kind, s.Seq)
+	}
 }
 
 // comesAfter reports whether a second that is to be added belongs after next, which follows the chunks in before. The dates decide,

@@ -132,7 +132,20 @@ func TestALateSecondInTheShowHasItsKeyframe(t *testing.T) {
 	live, late := tapeRun(1, false, "A1 A2 A3"), tapeRun(2, true, "B3 B4 B5")
 	late[1].Keyframe = false
 	all := append(live, late...)
-	if part := PartOf(all, Options{Clocks: ClocksOf(all)}); len(part.Show) != len(all) {
+	if part := PartOf(all, Options{Clocks: ClocksOf(all)}); len(part.Show) != len(all) || !notes(part.Notes).has(LeadIn, late[0].Seq) {
 		t.Errorf("the show has %d of %d seconds, with %v", len(part.Show), len(all), part.Notes)
+	}
+}
+
+// A and B are senders of one telescope.
+func TestASenderThatWasOnAirForAPartOfASecondYieldsAfterIt(t *testing.T) {
+	chunks := append(tapeRun(1, false, "a1 B2 B3 B4"), tapeRun(3, true, "A1 A2 A3 A4")...)
+	for i := range chunks {
+		record := RecordOf(chunks[i].Link)
+		record.Tape.Telescope = TelescopeSum("east")
+		chunks[i].Link = record.Link()
+	}
+	if show, displaced := tapeShow(chunks); show != "A1* B2 B3 B4" || displaced != 3 {
+		t.Errorf("the show is %s, and %d seconds are displaced", show, displaced)
 	}
 }
