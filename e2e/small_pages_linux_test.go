@@ -176,6 +176,7 @@ func TestAGatewaysSmallVariantServesSlowLinesAndOtherPlayers(t *testing.T) {
 }
 
 // droppedAhead is a script that notes how much the video had in hand, if it ever leaps by hours.
+// After a takeover at a keyframe the new pictures lie that far ahead, and it leaps to them when it has shown the old ones.
 const droppedAhead = `{
 	self.dropped = 0;
 	const video = document.querySelector("video");
@@ -183,7 +184,8 @@ const droppedAhead = `{
 	const look = () => {
 		const { currentTime, buffered } = video;
 		if (currentTime > at + 3600) dropped = Math.max(dropped, ahead);
-		[at, ahead] = [currentTime, buffered.length ? buffered.end(buffered.length - 1) - currentTime : 0];
+		[at, ahead] = [currentTime, 0];
+		for (let i = 0; i < buffered.length; i++) if (buffered.start(i) <= at) ahead = buffered.end(i) - at;
 	};
 	for (const event of ["timeupdate", "seeking"]) video.addEventListener(event, look);
 	true;
