@@ -1,6 +1,7 @@
 package belated
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
+	"umbra/lab/knownbug"
 )
 
 // A cut is one by the operator. Its date is its version, unless that is given.
@@ -173,4 +175,14 @@ func TestTheSecondThatAnArchivedOneDependsOnIsNeeded(t *testing.T) {
 			t.Errorf("the need for second %d is %d, not %d", number, got, want)
 		}
 	}
+}
+
+// The operator cut to north at 100 s. The origin then restarted with its clock a minute back, and that has since passed 100 s again.
+func TestACutFromBeforeARestartHoldsAfterTheClockHasMadeUpTheTime(t *testing.T) {
+	j := judge{node: new(failover.Broadcaster), local: 120e9, archive: picturesUntil{}, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
+	var seen error
+	if j.needFor(sent.Second{Telescope: "north"}, 60e9) != needed {
+		seen = errors.New("north is not wanted")
+	}
+	knownbug.Open(t, "If an origin restarts with its clock set back, a second that a sender offers only after the clock has made up that time can be judged by the wrong cut.", seen)
 }
