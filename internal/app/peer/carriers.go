@@ -21,10 +21,7 @@ type carriers struct {
 // browsers lies one level below the lan.Port, so that a carriers' methods of datagram.Port are that one's.
 type browsers struct{ *webrtc.Server }
 
-var (
-	_ conn.LAN      = carriers{}
-	_ conn.Detourer = carriers{}
-)
+var _ conn.LAN = carriers{}
 
 func newCarriers(cfg Config, self identity.ID) carriers {
 	port := tcp.New(cfg.Socket, cfg.Socket.Addr(), cfg.Origin == nil)
@@ -37,9 +34,6 @@ func newCarriers(cfg Config, self identity.ID) carriers {
 
 // AvoidUDP implements transport.Detourer.
 func (c carriers) AvoidUDP() { c.tcp.AvoidUDP() }
-
-// AllowUDP implements conn.Detourer.
-func (c carriers) AllowUDP() { c.tcp.AllowUDP() }
 
 // Traits implements conn.Carrier.
 func (c carriers) Traits() nat.Traits {

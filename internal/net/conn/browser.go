@@ -22,14 +22,6 @@ type Carrier interface {
 	Traits() nat.Traits
 }
 
-// Detourer is a Carrier that can use TCP though UDP gets through.
-type Detourer interface {
-	// AvoidUDP has it leave UDP alone for some minutes, if TCP answers.
-	AvoidUDP()
-	// AllowUDP ends that.
-	AllowUDP()
-}
-
 // Connector is a browser's Carrier, which needs a connection to a peer before datagrams can go there.
 type Connector interface {
 	Carrier
@@ -53,7 +45,6 @@ func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
 	if carrier != nil {
 		t.NAT.Traits = carrier.Traits
 		t.connector, _ = carrier.(Connector)
-		t.Detourer, _ = carrier.(Detourer)
 	}
 	if t.connector == nil {
 		return

@@ -99,9 +99,6 @@ type Table struct {
 	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
 	LaneBytes int
 
-	// Detourer is nil unless the carrier is one.
-	Detourer Detourer
-
 	connector              Connector // nil in a program
 	conns                  []*Conn
 	index                  *index // nil until the table has been large

@@ -47,15 +47,6 @@ func (p *Port) AvoidUDP() {
 	}
 }
 
-// AllowUDP undoes AvoidUDP. The viewer goes back to UDP at its next answer there.
-func (p *Port) AllowUDP() {
-	if f := p.fallback; f != nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.detour = mtu.Detour{}
-	}
-}
-
 func (f *fallback) avoidsUDP() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

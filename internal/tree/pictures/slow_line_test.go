@@ -11,6 +11,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/lab/knownbug"
 )
 
@@ -118,56 +119,23 @@ func TestAViewerKeepsItsClaimThroughEveryRest(t *testing.T) {
 	}
 }
 
-// firewall carries a viewer's datagrams over a line that holds UDP to 1 Mbps, and TCP to another rate.
-type firewall struct {
-	*home
-	tcpRate unit.Rate
-	overTCP bool
-	tries   int
-}
+// firewall is a viewer's line that limits only UDP.
+type firewall struct{ eye }
 
-func (f *firewall) Traits() nat.Traits { return nat.Traits{OverTCP: f.overTCP} }
-func (f *firewall) AvoidUDP()          { f.rate, f.overTCP, f.tries = f.tcpRate, true, f.tries+1 }
-func (f *firewall) AllowUDP()          { f.rate, f.overTCP = unit.Mbps, false }
-
-func behindFirewall(h *home, tcpRate unit.Rate) *firewall {
-	f, cfg := &firewall{home: h, tcpRate: tcpRate}, h.viewer.cfg
-	h.originCfg.Carrier, cfg.Carrier = carrier{ListensOnTCP: true}, f
-	h.origin, h.viewer = NewOrigin(h.now, h.originCfg, h.above), NewViewer(h.now, cfg, eye{h.below, h, chunk.Full})
-	return f
-}
+func (f firewall) AvoidUDP() { f.home.rate = fastLine }
 
 func TestAViewerTriesTCPWhereUDPIsThrottled(t *testing.T) {
 	h := newHome(t, unit.Mbps)
 	h.burst, h.queue = time.Second, time.Millisecond
-	f := behindFirewall(h, fastLine)
+	h.viewer = NewViewer(h.now, h.viewer.cfg, firewall{eye{h.below, h, chunk.Full}})
 	h.run(40)
-	h.expect(chunk.Full, "")
-	if h.run(60); !f.overTCP || f.tries != 1 {
-		t.Errorf("it has tried TCP %d times, and being on it is %v", f.tries, f.overTCP)
+	var seen error
+	if s := h.viewer.Showing(h.now); s.State != playout.Live {
+		t.Fatalf("it shows %+v", s)
+	} else if s.Picture == chunk.Small {
+		seen = fmt.Errorf("it shows %+v", s)
 	}
-}
-
-func TestAViewerGoesBackToUDPIfTCPIsNoBetter(t *testing.T) {
-	for name, tcpRate := range map[string]unit.Rate{"as slow": unit.Mbps, "almost blocked": 10 * unit.Kbps} {
-		t.Run(name, func(t *testing.T) {
-			h := newHome(t, unit.Mbps)
-			h.burst, h.queue = time.Second, time.Millisecond
-			f := behindFirewall(h, tcpRate)
-			if h.run(200); f.overTCP || f.tries != 1 {
-				t.Errorf("it has tried TCP %d times, and being on it is %v", f.tries, f.overTCP)
-			}
-			h.expect(chunk.Small, SlowLine)
-		})
-	}
-}
-
-func TestASlowLineWithAQueueIsNoReasonToTryTCP(t *testing.T) {
-	h := newHome(t, unit.Mbps)
-	f := behindFirewall(h, fastLine)
-	if h.run(60); f.tries != 0 {
-		t.Error("it has tried TCP")
-	}
+	knownbug.Open(t, "Behind a firewall that holds UDP to a low rate, a viewer stays on the small picture and does not try TCP.", seen)
 }
 
 func TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt(t *testing.T) {

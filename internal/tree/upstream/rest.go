@@ -67,7 +67,6 @@ func (r *rest) round(now unit.Instant) {
 		}
 		r.until = now.Add(unit.Jitter(u.node.Rand, r.length(now)))
 		r.taken++
-		u.detour.rested(u.shortfall.policed)
 		u.shortfall.gaveUp()
 		if u.small() != nil {
 			u.small().shortfall.forgive()
@@ -77,9 +76,6 @@ func (r *rest) round(now unit.Instant) {
 		r.taken = 0
 	}
 }
-
-// startAfresh ends the rest at the next round, and forgets the earlier ones.
-func (r *rest) startAfresh(now unit.Instant) { r.began, r.saggedAt, r.taken, r.until = 0, 0, 0, now }
 
 // withdraw gives up the viewer's place, or its search for one.
 func (r *rest) withdraw(now unit.Instant) {

@@ -39,7 +39,6 @@ type shortfall struct {
 	chokedBy    identity.ID   // the sender when that reached chokedFor
 	chokedAgain time.Duration // from other senders, after that
 	carried     time.Duration // for how long the stream has come fast enough since the viewer last gave up
-	policed     bool          // since enoughAt, much has been lost with no queue
 	tooSlow     bool          // the viewer has given up, and its line has not carried the stream since
 
 	// swamped says that in the last interval the stream came far too slowly, without a pause, through a long queue or with heavy loss.
@@ -100,7 +99,7 @@ func (s *shortfall) alsoCarried(now unit.Instant, bytes int) {
 func (s *shortfall) tally(now unit.Instant, span time.Duration) {
 	switch {
 	case s.enoughAt == now:
-		s.choked, s.chokedAgain, s.policed, s.carried = 0, 0, false, s.carried+span
+		s.choked, s.chokedAgain, s.carried = 0, 0, s.carried+span
 	case s.full():
 		if s.choked < chokedFor {
 			s.chokedBy = s.last
@@ -108,7 +107,6 @@ func (s *shortfall) tally(now unit.Instant, span time.Duration) {
 			s.chokedAgain += span
 		}
 		s.choked += span
-		s.policed = s.policed || s.queue <= lane.StrainQueue
 	}
 	if s.carried > 2*tuning.LevelFor {
 		s.tooSlow = false

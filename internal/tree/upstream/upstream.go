@@ -49,7 +49,6 @@ type Upstream struct {
 	sharing    sharing
 	shortfall  shortfall
 	rest       rest
-	detour     detour
 	outlook    outlook
 	counter    counter
 	waiting    waiting
@@ -81,7 +80,6 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.lateness = lateness{u: u}
 	u.sharing = sharing{u: u}
 	u.rest = rest{u: u}
-	u.detour = detour{u: u}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
 	u.finder.begin(now, wire.Join)
@@ -305,7 +303,6 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 func (u *Upstream) Round(now unit.Instant) {
 	u.sharing.round(now)
 	u.rest.round(now)
-	u.detour.round(now)
 	u.node.Narrow = u.downlink.narrow(u.node.Rate, u.down.FastestTimed())
 	totals := u.claim.totals(now)
 	u.indoors.feeder.AddTo(&totals)

@@ -74,9 +74,6 @@ func (c *Carrier) AvoidUDP() {
 	c.closeAll()
 }
 
-// AllowUDP implements conn.Detourer. The next link that opens over UDP replaces those on TCP.
-func (c *Carrier) AllowUDP() { c.detour = mtu.Detour{} }
-
 func (c *Carrier) closeAll() {
 	for len(c.links) > 0 {
 		c.close(c.links[0])
@@ -96,7 +93,7 @@ func (c *Carrier) use(l *link, id ID) {
 		l.id, l.rival = l.rival, l.id
 	}
 	if id == l.tcp {
-		c.overTCP = c.clock().Sub(c.udpAt) > udpMemory || c.detour.Holds(c.clock())
+		c.overTCP = c.clock().Sub(c.udpAt) > udpMemory
 		return
 	}
 	c.overTCP, c.udpAt = false, c.clock()
