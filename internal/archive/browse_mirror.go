@@ -249,7 +249,8 @@ func (s *browser) checkSameBroadcast(r *http.Request, empty bool) error {
 
 func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive httpSource, folder, name string) error {
 	as := name
-	if plain, marked := client.BehindCaseMark(name); marked { // which spares each of many such files a look through the whole folder
+	plain, marked := client.BehindCaseMark(name)
+	if _, evident := client.NameBehind(plain); marked && evident { // which spares each of many such files a look through the whole folder
 		_, same, _, err := s.wholePage(r, archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{folder + name}}, Limit: 1})
 		if err != nil {
 			return err

@@ -16,4 +16,4 @@ More decoders were rejected. Each covers one option, and the next rare one would
 **Cost.** A damaged packed file, or a ZIP file in Deflate64 as Windows writes for large ones, needs the flag.
 
 **What a test of this fix found.** It refused the padded files of macOS's tar, and a text that begins with `PK00`. TestSoundFilesAreNotTakenForDamagedOnes covers those.
-It had always missed secrets in the second of two joined tar or ZIP files, and in a ZIP file behind a program. TestASecretIsFoundInJoinedFiles covers those. The last costs a read of each file's last 64 KiB.
+It had always missed secrets in the second of two joined tar or ZIP files, in a text after a tar file, and in a ZIP file behind a program. TestASecretIsFoundInJoinedFiles covers those. The last costs a read of each file's last 64 KiB.

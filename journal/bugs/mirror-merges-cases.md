@@ -17,3 +17,4 @@ Marking only the later name would need one pass over the list, but then a plain 
 
 **What a test of this fix found.** A mirror that deletes nothing kept an old version in the unmarked folder, and `verify --dir` passed it. That now fails, as TestAnOldVersionBesideAMarkedFolderFails shows. The old folder still stays until its owner deletes it.
 An edition's files gave 404 under their own names, and now answer at both. Each marked file took a look through its whole folder, and is now looked up by its name.
+A second test found a file missing whose real name was another's marked one. Such a name is marked too, as TestANameThatLooksLikeAnothersMarkIsMarkedToo shows. `verify --dir` then wrongly fails it, which is safe.

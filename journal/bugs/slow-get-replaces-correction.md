@@ -12,4 +12,5 @@
 
 **Cost.** Each replaced file takes a search. If the origin goes off during the run, the remaining different files are kept, with exit status 1.
 
-**What a test of this fix found.** A plain `get` over 100 corrected files took 22 s, where it had taken 1.3 s, since it searched for each. A list that was current is now trusted for all but overwriting, as TestACurrentListIsNotAskedAgainBeforeAnOlderVersionMovesAside shows.
+**What a test of this fix found.** A plain `get` over 100 corrected files took 22 s, where it had taken 1.3 s, since it searched for each. A list that was current was then trusted for all but overwriting.
+A second test showed that a paused run then moved a version aside that had become the newest again. So it asks if the file is dated later than the list's newest, as TestACurrentListIsAskedAgainOnlyAboutAFileThatIsDatedLater shows.

@@ -21,7 +21,8 @@ func (c *Cases) Add(path string) {
 	if c.spelling == nil {
 		c.spelling, c.several = map[uint64]uint64{}, map[string]bool{}
 	}
-	eachPart(path, func(key, part string) string {
+	eachPart(path, func(folder, part string) string {
+		key := folder + catalogue.FoldName(part)
 		folded, spelt := maphash.String(casesSeed, key), maphash.String(casesSeed, catalogue.NormalName(part))
 		if earlier, found := c.spelling[folded]; found && earlier != spelt {
 			c.several[key] = true
@@ -31,11 +32,13 @@ func (c *Cases) Add(path string) {
 	})
 }
 
-// Mark marks each part of a path that has another case beside it.
+// Mark marks each part of a path that has another case beside it, and any that could be taken for such a part with its mark.
 func (c *Cases) Mark(path string) string {
-	return eachPart(path, func(key, part string) string {
-		if c.several[key] {
-			return besideOtherCase(part)
+	return eachPart(path, func(folder, part string) string {
+		for name, looksMarked := part, true; looksMarked; name, looksMarked = BehindCaseMark(name) {
+			if c.several[folder+catalogue.FoldName(name)] {
+				return besideOtherCase(part)
+			}
 		}
 		return part
 	})
@@ -53,11 +56,11 @@ func KeepCasesApart(paths []string) []string {
 	return paths
 }
 
-// eachPart replaces the parts of a path. The key is the same for all cases of a name in one folder.
-func eachPart(path string, replace func(key, part string) string) string {
+// eachPart replaces the parts of a path.
+func eachPart(path string, replace func(folder, part string) string) string {
 	parts, folder := strings.Split(path, "/"), ""
 	for i, part := range parts {
-		parts[i], folder = replace(folder+catalogue.FoldName(part), part), folder+catalogue.NormalName(part)+"/"
+		parts[i], folder = replace(folder, part), folder+catalogue.NormalName(part)+"/"
 	}
 	return strings.Join(parts, "/")
 }
@@ -69,5 +72,5 @@ func besideOtherCase(part string) string {
 // BehindCaseMark returns the name from which Mark would make a file's name, if that shows in it.
 func BehindCaseMark(part string) (string, bool) {
 	name := numberedMark.ReplaceAllString(part, "")
-	return name, besideOtherCase(name) == part
+	return name, name != part && besideOtherCase(name) == part
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 )
@@ -45,19 +46,28 @@ func TestAnOldVersionBesideAMarkedFolderFails(t *testing.T) {
 	}
 }
 
-func TestACurrentListIsNotAskedAgainBeforeAnOlderVersionMovesAside(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h, items := newHolders(t, 1, 0), itemsNamed("a", "a")
-		f, _ := h.fetcher(0)
-		older := items[1]
-		older.Standing = catalogue.Older
-		d := &Download{Fetcher: f, Root: folderWith(t, map[string][]byte{"east/a": contentOf(older)}), Current: true}
-		d.CheckReplace = func(catalogue.Item) error { t.Error("it was asked"); return nil }
-		d.moveAside("linux", target{Item: older, name: "east/aside"}, items[0])
-		if err := compare(d.Root, "east/aside", older); err != nil {
-			t.Error(err)
+func TestACurrentListIsAskedAgainOnlyAboutAFileThatIsDatedLater(t *testing.T) {
+	items := itemsNamed("a", "a")
+	newest, older := items[0], items[1]
+	newest.ReplacedAt, older.Standing = time.Unix(2000, 0).UnixNano(), catalogue.Older
+	for date, stays := range map[int64]bool{1000: false, 3000: true} {
+		asked := false
+		d := &Download{Root: folderWith(t, map[string][]byte{"east/a": contentOf(older)}), Current: true}
+		d.CheckReplace = func(catalogue.Item) error { asked = true; return errHasNewer }
+		d.Root.Chtimes("east/a", time.Time{}, time.Unix(date, 0))
+		d.moveAside("linux", target{Item: older, name: "east/aside"}, newest)
+		if err := compare(d.Root, "east/a", older); (err == nil) != stays || asked != stays {
+			t.Errorf("for a file of second %d, the name gives %v, and whether it asked is %v", date, err, asked)
 		}
-	})
+	}
+}
+
+func TestANameThatLooksLikeAnothersMarkIsMarkedToo(t *testing.T) {
+	once := besideOtherCase("a")
+	got := KeepCasesApart([]string{"A", "a", once, besideOtherCase(once)})
+	if slices.Sort(got); len(slices.Compact(got)) != 4 {
+		t.Errorf("they are %q", got)
+	}
 }
 
 func TestAMarkedFilePassesIfAnotherItemHasItsNameInAnotherCase(t *testing.T) {

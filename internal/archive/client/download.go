@@ -45,7 +45,8 @@ type Download struct {
 	Replace bool
 	// CheckReplace, if set, can forbid that for an item.
 	CheckReplace func(catalogue.Item) error
-	// Current says that the items' list was current when the run began. CheckReplace is then asked only just before a file is overwritten.
+	// Current says that the items' list was current when the run began. CheckReplace is then asked only just before a file is overwritten,
+	// and about one that a later run may have dated.
 	Current bool
 	// Withdrawn are items that an earlier run may have written. One whose name a folder now needs gets its marked name.
 	Withdrawn []catalogue.Item
@@ -251,18 +252,21 @@ func (d *Download) moveAside(system string, t target, newest catalogue.Item) {
 // mayBeNewestAgain reports whether a version that the items call older may have got its name back since they were listed.
 // Without a current list, the file's date tells, since a name gets a later one each time that it gets other bytes.
 func (d *Download) mayBeNewestAgain(name string, t target, newest catalogue.Item) bool {
-	if d.Current || d.CheckReplace == nil || t.Standing != catalogue.Older {
+	if d.CheckReplace == nil || t.Standing != catalogue.Older {
 		return false
 	}
-	if newest.Standing == catalogue.Older {
+	info, err := d.Root.Stat(name)
+	datedLater := err != nil || catalogue.Nanos(info.ModTime()) > newest.FileDate()
+	if d.Current && !datedLater {
+		return false
+	} else if newest.Standing == catalogue.Older {
 		return true // none of the items needs the name, so there is no reason to take the risk
 	}
 	reason := d.CheckReplace(newest)
 	if reason == nil || reason == errHasNewer {
 		return reason != nil
 	}
-	info, err := d.Root.Stat(name)
-	return err != nil || catalogue.Nanos(info.ModTime()) > newest.FileDate()
+	return datedLater
 }
 
 // moveBack undoes moveAside for a version that is the newest again. A copy under the marked name would tell Folder that it has been replaced.

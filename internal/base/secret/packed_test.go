@@ -204,6 +204,7 @@ func TestAFolderWithAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
 
 func TestASecretIsFoundInJoinedFiles(t *testing.T) {
 	for name, joined := range map[string]string{
+		"a tar file and a line":    zstdOf(tarOf(strings.Repeat("a frame", headBytes)) + keyLine),
 		"two tar files":            zstdOf(tarOf("a frame")) + zstdOf(tarOf(longLog)),
 		"a program and a ZIP file": "#!/usr/bin/env python3\n" + zipOf(longLog),
 	} {

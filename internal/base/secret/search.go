@@ -180,7 +180,7 @@ func skipZeros(r *bufio.Reader) bool {
 	}
 }
 
-// readTars also reads those that were joined to the first.
+// readTars also reads what was joined to the first.
 func (s *search) readTars(tars *bufio.Reader, layers int) {
 	for more := true; more; {
 		members := tar.NewReader(tars)
@@ -189,6 +189,10 @@ func (s *search) readTars(tars *bufio.Reader, layers int) {
 			s.read(members, layers)
 		}
 		more = err == io.EOF && skipZeros(tars)
+		if next, _ := tars.Peek(tars.Size()); more && !isTar(next) {
+			s.read(tars, layers)
+			return
+		}
 	}
 }
 
