@@ -1,12 +1,14 @@
 package decision
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
+	"umbra/lab/knownbug"
 )
 
 func TestAnOriginThatMissedAnEndAndItsReopeningLearnsOfBoth(t *testing.T) {
@@ -88,4 +90,27 @@ func TestAnOriginThatWasOffSinceAnEndTakesNoLaterShowForOffAir(t *testing.T) {
 			t.Errorf("if it was reopened %s, the times off air are %v", name, off)
 		}
 	}
+}
+
+func TestABreakEndsAtTheFirstOfTwoReopenings(t *testing.T) {
+	at := func(second time.Duration) unit.Instant { return unit.Instant(1e18).Add(second * time.Second) }
+	ended := Set{}.WithEndOn(7, at(10), true)
+	sets := []Set{ended.WithEndOn(7, at(20), false), ended.WithEndOn(7, at(40), false)}
+	for turn := range 4 {
+		hears := &sets[turn%2]
+		*hears = hears.Merge(sets[1-turn%2].All()...).KeepingEndOf(*hears, at(50))
+	}
+	if off := sets[1].OffAir(); len(off) != 1 || off[0].From != at(10) || off[0].To != at(20) || !slices.Equal(sets[0].All(), sets[1].All()) {
+		t.Errorf("the origins have %v and %v", sets[0].OffAir(), off)
+	}
+}
+
+func TestTheLogAloneEndsABreakAtTheFirstOfTwoReopenings(t *testing.T) {
+	ended := Set{}.WithEndOn(7, 10, true)
+	off := WholeLog(slices.Concat(ended.WithEndOn(7, 20, false).All(), ended.WithEndOn(7, 40, false).All())).OffAir()
+	var seen error
+	if off[0].To != 20 {
+		seen = fmt.Errorf("the times off air are %v", off)
+	}
+	knownbug.Open(t, "If you reopen at both origins during a split, and the one that reopened first never returns, the break lasts until the second press.", seen)
 }
