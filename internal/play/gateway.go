@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -58,6 +59,8 @@ type gatewayView struct {
 	awaited    int       // chunks since then whose counts were below its own
 	problem    error
 	owed       owedFiles
+	former     *gatewayView  // as it was before the playlist last began anew
+	linger     bool          // this is such a one
 	replaced   chan struct{} // closed when there is a newer view
 }
 
@@ -109,8 +112,7 @@ func (g *Gateway) add(ctx context.Context, v *gatewayView, c *chunk.Chunk) {
 	v.noteReturn()
 	// A playlist's numbers can have no hole. So after a gap or a takeover it begins anew, once players have fetched all of the old one.
 	if !sameList {
-		v.awaitPlayers(ctx)
-		v.unbroken = 0
+		v.beginAnew(ctx)
 	}
 	v.unbroken = min(v.unbroken+1, gatewayFiles)
 	v.added = time.Now()
@@ -214,7 +216,8 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, reason)
 		return
 	}
-	if last := v.files[len(v.files)-1]; v.state != playout.Ended && last.fetchers.waitsForNext(r, v.added) {
+	seen := v.seenBy(r)
+	if last := seen.files[len(seen.files)-1]; seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) && seen.allHaveLast(r) {
 		holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, r) })
 		return
 	}
@@ -226,7 +229,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		}
 		v = g.current.Load()
 	}
-	text, varies, caching := g.playlist(v, r.UserAgent())
+	text, varies, caching := g.playlist(v, r)
 	if varies {
 		w.Header().Set("Vary", "User-Agent")
 	}
@@ -244,8 +247,11 @@ func (g *Gateway) refusal(v *gatewayView) string {
 // playlistAfter waits until the playlist has more than last, or has ended, or would be refused. It returns nil if ctx ends first.
 func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, r *http.Request) []byte {
 	for v := g.current.Load(); ; v = g.current.Load() {
+		if v.lingers() && v.former.files[len(v.former.files)-1] == last && !wait.For(ctx, pacedLag-time.Since(v.former.added)) {
+			return nil
+		}
 		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {
-			text, _, _ := g.playlist(v, r.UserAgent())
+			text, _, _ := g.playlist(v, r)
 			return text
 		}
 		select {
@@ -257,7 +263,8 @@ func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, r *http.
 }
 
 // playlist returns the view's playlist for a player, whether others get another, and how it may be cached.
-func (g *Gateway) playlist(v *gatewayView, userAgent string) (text []byte, varies bool, caching string) {
+func (g *Gateway) playlist(v *gatewayView, r *http.Request) (text []byte, varies bool, caching string) {
+	v, userAgent := v.seenBy(r), r.UserAgent()
 	files, all := v.run()
 	listed, owes := all.window(), time.Now().Before(v.owed.until)
 	if owes && usesFFmpeg(userAgent) {
@@ -284,10 +291,10 @@ func (g *Gateway) playlist(v *gatewayView, userAgent string) (text []byte, varie
 		list.leastTarget = v.outageTarget()
 	}
 	caching = playlistCaching
-	if ownGap && isVLC(userAgent) || (outage || owes) && usesFFmpeg(userAgent) {
+	if ownGap && isVLC(userAgent) || (outage || owes || v.linger) && usesFFmpeg(userAgent) {
 		caching = noCaching // a cache that ignores Vary would pass it to other players
 	}
-	return list.text(), ownGap || outage || owes, caching
+	return list.text(), ownGap || outage || owes || v.linger, caching
 }
 
 func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {

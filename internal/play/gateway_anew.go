@@ -11,7 +11,45 @@ import (
 	"umbra/internal/base/wait"
 )
 
-const lookForPlayersEvery = 50 * time.Millisecond
+const (
+	lookForPlayersEvery = 50 * time.Millisecond
+	// An ffmpeg that reads at playing speed fetches a segment up to pacedLag after it came. Behind a cache, nothing shows that there is one.
+	pacedLag = 5 * time.Second
+)
+
+// seenBy returns the view that a player gets. For ffmpeg and mpv, which a cache keeps together, the old playlist stays for pacedLag.
+// For one that asks directly, and lacks its end, it stays up to twice as long.
+func (v *gatewayView) seenBy(r *http.Request) *gatewayView {
+	if v.former == nil || !usesFFmpeg(r.UserAgent()) {
+		return v
+	}
+	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && !v.former.allHaveLast(r) {
+		return v.former
+	}
+	return v
+}
+
+func (v *gatewayView) lingers() bool { return v.former != nil && time.Since(v.former.added) < pacedLag }
+
+// beginAnew comes just before a file that cannot follow the last in one playlist.
+func (v *gatewayView) beginAnew(ctx context.Context) {
+	if v.awaitPlayers(ctx) && !v.lingers() {
+		former := *v
+		former.former, former.linger = nil, true
+		v.former = &former
+		if until := v.added.Add(2*pacedLag + holdBack); until.After(v.owed.until) && until.After(time.Now()) {
+			v.owed = owedFiles{until: until} // all of the new playlist
+		}
+	}
+	v.unbroken = 0
+}
+
+// allHaveLast reports whether each player that looks like the one that asks has fetched the last file.
+func (v *gatewayView) allHaveLast(r *http.Request) bool {
+	recent := v.files[max(0, len(v.files)-playlistLength):]
+	last := recent[len(recent)-1].fetchers.like(r)
+	return !slices.ContainsFunc(recent, func(f *gatewayFile) bool { return f.fetchers.like(r) > last })
+}
 
 func (v *gatewayView) noteFetch(r *http.Request, name string) {
 	name = withoutFirstMark.Replace(name)
@@ -21,15 +59,16 @@ func (v *gatewayView) noteFetch(r *http.Request, name string) {
 	}
 }
 
-// awaitPlayers returns once the view's playlist may be replaced. Each player reloads it within the target duration.
+// awaitPlayers returns once the view's playlist may be replaced, and reports whether it has players. Each player reloads it within the target duration.
 // One that is late, or a cache, may take until holdBack to fetch the last segment.
-func (v *gatewayView) awaitPlayers(ctx context.Context) {
+func (v *gatewayView) awaitPlayers(ctx context.Context) bool {
 	files, _ := v.run()
 	files = files[max(0, len(files)-playlistLength):]
 	if !slices.ContainsFunc(files, func(f *gatewayFile) bool { return f.fetched.Load() }) {
-		return
+		return false
 	}
 	wait.For(ctx, liveTarget-time.Since(v.added))
 	for !files[len(files)-1].fetched.Load() && time.Since(v.added) < holdBack && wait.For(ctx, lookForPlayersEvery) {
 	}
+	return true
 }

@@ -24,7 +24,7 @@ const (
 // fetchers are up to maxStreams players of that kind that have asked for a segment.
 type fetchers struct {
 	mu      sync.Mutex
-	players map[uint64]bool
+	players map[uint64]int // several on one host can look alike
 }
 
 var playerSeed = maphash.MakeSeed()
@@ -39,18 +39,26 @@ func (f *fetchers) note(r *http.Request) {
 	defer f.mu.Unlock()
 	if usesFFmpeg(r.UserAgent()) && len(f.players) < maxStreams {
 		if f.players == nil {
-			f.players = map[uint64]bool{}
+			f.players = map[uint64]int{}
 		}
-		f.players[playerOf(r)] = true
+		f.players[playerOf(r)]++
 	}
 }
 
-// waitsForNext reports whether a request for the playlist is a reload by one of them, and the segment, which came at the given time, is no longer new.
-// They open a playlist on a connection that they close. A cache takes the Range away, and must not be kept waiting.
-func (f *fetchers) waitsForNext(r *http.Request, came time.Time) bool {
+// isDirect reports whether a request of such a player has come through no cache, which would take its Range away.
+func isDirect(r *http.Request) bool { return r.Header.Get("Range") != "" }
+
+// like returns how many of them look like the one that asks.
+func (f *fetchers) like(r *http.Request) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.players[playerOf(r)] && !r.Close && r.Header.Get("Range") != "" && time.Since(came) >= overdue
+	return f.players[playerOf(r)]
+}
+
+// waitsForNext reports whether a request for the playlist is a reload by one of them, and the segment, which came at the given time, is no longer new.
+// They open a playlist on a connection that they close. A cache must not be kept waiting.
+func (f *fetchers) waitsForNext(r *http.Request, came time.Time) bool {
+	return f.like(r) > 0 && !r.Close && isDirect(r) && time.Since(came) >= overdue
 }
 
 // holdPlayer begins a playlist at once, and sends the rest when await returns one. await returns nil if its context ends first.

@@ -15,6 +15,7 @@ An earlier build with such a leap was dropped, because players lost what they ha
 | Change | What it mends |
 | --- | --- |
 | The old playlist stays for 2 s, and until its last segment has been fetched, for at most 6 s. With no players it does not wait. | ffmpeg and mpv lost up to 1.1 s, and now lose nothing. |
+| For ffmpeg and mpv it stays for 5 s, whoever has fetched its end, and up to 10 s for one that asks directly and lacks it. An outside test of this fix found the need. | `ffmpeg -re` lost 1 or 2 s. The cost is that mpv stands still for about 3 s, and keeps that as delay. |
 | A leap of the numbers alone is not marked for VLC. | VLC started its decoder anew twice, and lost up to 5.5 s. |
 | umbra's page lifts its limit on latency while hls.js takes the playlist to be hours ahead. | It dropped the 5 s that it had in hand, and could stand for 9 s. |
 
@@ -32,5 +33,5 @@ After a takeover, the time alone no longer makes the numbers rise. An origin tha
 A player that is moved to the side with the lower numbers stands still until the split is over. Each takeover uses up to 131,072 numbers, of over 2,000 million.
 One origin can still reach numbers that the other has used, but only in a split of over nine hours, or if it restarts in a split when the other's run is 18 hours old to within a few minutes.
 
-**Tests.** TestNoTwoChunksGetOneSequence, TestGatewaysOnTheTwoSidesOfASplitGiveNoNumberToTwoSegments, TestAGatewayBeginsAnewOnlyWhenALatePlayerHasTheOldPlaylistsEnd, TestAGatewayMarksNoGapWhereOnlyTheNumbersLeap and TestAGatewaysPageKeepsWhatItHasInHandAtATakeover.
+**Tests.** TestNoTwoChunksGetOneSequence, TestGatewaysOnTheTwoSidesOfASplitGiveNoNumberToTwoSegments, TestAGatewayBeginsAnewOnlyWhenALatePlayerHasTheOldPlaylistsEnd, TestAnFFmpegThatReadsAtPlayingSpeedGetsTheOldPlaylistsEnd, TestAGatewayMarksNoGapWhereOnlyTheNumbersLeap and TestAGatewaysPageKeepsWhatItHasInHandAtATakeover.
 TestAGatewaysPlayerLosesNoFrameAtATakeover passes unchanged.
