@@ -218,7 +218,8 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	}
 	seen := v.seenBy(r)
 	if last := seen.files[len(seen.files)-1]; seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) && seen.allHaveLast(r) {
-		holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, r) })
+		needsLast := last.fetchers.mayNotHaveBegun()
+		holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, needsLast, r) })
 		return
 	}
 	if v.whyRefused(g.isCurrent()) != "" && v.state != playout.SourceIdle {
@@ -245,9 +246,14 @@ func (g *Gateway) refusal(v *gatewayView) string {
 }
 
 // playlistAfter waits until the playlist has more than last, or has ended, or would be refused. It returns nil if ctx ends first.
-func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, r *http.Request) []byte {
+// If the playlist begins anew within pacedLag, a player that still needs last gets the old one.
+func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, needsLast bool, r *http.Request) []byte {
 	for v := g.current.Load(); ; v = g.current.Load() {
-		if v.lingers() && v.former.files[len(v.former.files)-1] == last && !wait.For(ctx, pacedLag-time.Since(v.former.added)) {
+		if needsLast && v.lingers() && v.former.last() == last {
+			text, _, _ := g.playlist(v.former, r)
+			return text
+		}
+		if v.lingers() && v.former.last() == last && !wait.For(ctx, pacedLag-time.Since(v.former.added)) {
 			return nil
 		}
 		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {

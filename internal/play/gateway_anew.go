@@ -23,11 +23,13 @@ func (v *gatewayView) seenBy(r *http.Request) *gatewayView {
 	if v.former == nil || !usesFFmpeg(r.UserAgent()) {
 		return v
 	}
-	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && !v.former.allHaveLast(r) {
+	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && (!v.former.allHaveLast(r) || v.former.last().fetchers.mayNotHaveBegun()) {
 		return v.former
 	}
 	return v
 }
+
+func (v *gatewayView) last() *gatewayFile { return v.files[len(v.files)-1] }
 
 func (v *gatewayView) lingers() bool { return v.former != nil && time.Since(v.former.added) < pacedLag }
 

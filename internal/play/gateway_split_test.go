@@ -115,6 +115,10 @@ func TestAnFFmpegThatReadsAtPlayingSpeedGetsTheOldPlaylistsEnd(t *testing.T) {
 		for _, f := range old[playlistLength-2:] {
 			asFFmpeg(g, "/live/"+f.name, false)
 		}
+		if !strings.Contains(asFFmpeg(g, "/live.m3u8", false).Body.String(), old[0].name) {
+			t.Error("the old playlist has gone, though the player has only just asked for its end")
+		}
+		time.Sleep(liveTarget)
 		if list := asFFmpeg(g, "/live.m3u8", false).Body.String(); strings.Count(list, "#EXTINF") != 1 {
 			t.Errorf("when it has all, it gets\n%s", list)
 		}

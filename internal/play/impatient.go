@@ -25,6 +25,7 @@ const (
 type fetchers struct {
 	mu      sync.Mutex
 	players map[uint64]int // several on one host can look alike
+	latest  time.Time
 }
 
 var playerSeed = maphash.MakeSeed()
@@ -42,7 +43,15 @@ func (f *fetchers) note(r *http.Request) {
 			f.players = map[uint64]int{}
 		}
 		f.players[playerOf(r)]++
+		f.latest = time.Now()
 	}
+}
+
+// mayNotHaveBegun reports whether one has only just asked. ffmpeg asks a segment ahead, and drops that one if a reload no longer lists it.
+func (f *fetchers) mayNotHaveBegun() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.latest) < liveTarget
 }
 
 // isDirect reports whether a request of such a player has come through no cache, which would take its Range away.

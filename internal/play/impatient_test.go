@@ -26,6 +26,11 @@ func asFFmpeg(server http.Handler, path string, throughCache bool) *httptest.Res
 // reloadsWhileAway has the encoder stay away for a while, and returns how many of ffmpeg's reloads have nothing new.
 func reloadsWhileAway(t *testing.T, atGateway, throughCache bool, away time.Duration) (inVain int) {
 	data := second(t, 1, true, func(c *media.Content) { c.Break = true })
+	// After a short absence the origin counts one more break. After a long one, the gateway's playlist begins anew.
+	next := data
+	if away < pacedLag {
+		next = second(t, 1, true, func(c *media.Content) { c.Break, c.Stretch = true, 1 })
+	}
 	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
 		var server http.Handler = g
 		if mux := http.NewServeMux(); !atGateway {
@@ -46,7 +51,7 @@ func reloadsWhileAway(t *testing.T, atGateway, throughCache bool, away time.Dura
 		}
 		asFFmpeg(server, "/"+last, throughCache)
 		time.AfterFunc(2*time.Second, func() { h.State(playout.SourceIdle) })
-		time.AfterFunc(away, func() { h.State(playout.Live); h.Chunk(chunkOf(2, data)) })
+		time.AfterFunc(away, func() { h.State(playout.Live); h.Chunk(chunkOf(2, next)) })
 		for now, _ := end(); now == had; now, _ = end() {
 			inVain++
 			time.Sleep(liveTarget / 2)
