@@ -6,7 +6,6 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
-	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
 
@@ -18,15 +17,6 @@ type lateness struct {
 	seenAt unit.Instant
 	since  unit.Instant // zero unless the viewer is falling behind
 	toldAt unit.Instant
-
-	skips     int          // the player's count
-	skippedAt unit.Instant // when that last rose
-}
-
-// losing reports whether the viewer is losing seconds, and wants them. Each skip makes it less late, which is no recovery.
-func (l *lateness) losing(now unit.Instant, late time.Duration) bool {
-	skips := l.skippedAt != 0 && now.Sub(l.skippedAt) < playout.MaxLag && late > tuning.FarBehind
-	return !l.u.rest.resting() && (skips || late > tuning.FallingAnyway && l.u.finder.active)
 }
 
 // advance needs no deadline of its own, because a viewer that is falling behind is either being fed or is searching.
@@ -37,12 +27,9 @@ func (l *lateness) advance(now unit.Instant) {
 	}
 	late := u.player.Lateness(now)
 	l.usual, l.seenAt = min(late, l.usual+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
-	if l.skips != u.player.Skips {
-		l.skips, l.skippedAt = u.player.Skips, now
-	}
 	switch {
-	case l.losing(now, late):
-		l.since = now // TellLateFor is only for a viewer that is late and loses nothing
+	case late > tuning.FallingAnyway && u.finder.active && !u.rest.resting():
+		l.since = now // TellLateFor does not run while the viewer is losing seconds for want of a parent
 	case late < min(max(tuning.FallingAfter, l.usual+tuning.FallingBy), tuning.FallingAnyway):
 		l.since = 0
 		return

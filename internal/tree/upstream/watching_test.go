@@ -67,14 +67,13 @@ func TestALineOnWhichNothingIsSentIsNotFull(t *testing.T) {
 	}
 }
 
-func TestAViewerHoldsJoinersBackForAsLongAsItLosesSeconds(t *testing.T) {
+func TestAViewerHoldsJoinersBackForAsLongAsItLacksAParent(t *testing.T) {
 	for name, c := range map[string]struct {
-		late                  time.Duration
-		skips, searches, want bool
+		late           time.Duration
+		searches, want bool
 	}{
-		"it skips again and again":   {5 * time.Second, true, false, true},
-		"it finds no parent":         {9 * time.Second, false, true, true},
-		"it is late, and loses none": {5 * time.Second, false, false, false},
+		"it finds no parent":         {9 * time.Second, true, true},
+		"it is late, and loses none": {5 * time.Second, false, false},
 	} {
 		var out sent
 		now := unit.Instant(time.Hour)
@@ -83,9 +82,6 @@ func TestAViewerHoldsJoinersBackForAsLongAsItLosesSeconds(t *testing.T) {
 		for second := range 2 * tuning.TellLateFor / time.Second {
 			now, out = now.Add(time.Second), nil
 			give(u, chunk.Pos(second+1), now.Add(-c.late))
-			if c.skips && second%3 == 0 {
-				u.player.Skips++
-			}
 			u.lateness.advance(now)
 		}
 		if tells := len(out) > 0 && out[0].Msg.(*wire.Ask).Late; tells != c.want {
