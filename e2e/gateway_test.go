@@ -112,8 +112,8 @@ func (c *hlsCrowd) note(name string, body []byte, cached bool, waited time.Durat
 }
 
 // With UMBRA_LARGE_TESTS set, the stream has its full rate, which makes 1 Gbps of traffic, and lasts a minute.
+// It runs alone, since a player that this process leaves without processor time for some seconds misses a segment.
 func TestFiveHundredPlayersOutlastAGatewayBehindNginx(t *testing.T) {
-	t.Parallel()
 	const players = 500
 	seconds, settings := 10, []string{"-s", "160x90", "-b:v", "50k", "-maxrate", "50k", "-b:a", "16k"}
 	if os.Getenv("UMBRA_LARGE_TESTS") != "" {
