@@ -138,6 +138,7 @@ describes the product as it is today.
 
 - [What stays open in the archive, and why](archive-left-open.md)
 - [Viewers that are falling behind go before joiners](late-viewers-first.md)
+- [Fixes to the tree that were undone](fixes-that-dealt-the-seeds-anew.md)
 - [Pieces take turns on a line](line-turns.md)
 - [The operator's decisions are merged, never copied](merged-decisions.md)
 - [Decisions are one log, and a control has a version and a deadline](decision-log.md)

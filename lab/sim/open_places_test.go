@@ -26,9 +26,8 @@ func TestNoChildIsSentAwayBesideAFreeSlot(t *testing.T) {
 }
 
 func TestAViewerDrawsOnSeveralPeersOnlyForAMove(t *testing.T) {
-	if seen := firstShowing(t, linesWithSmall, 76, 20, breachOf(check.TreeMisreported), openUnderRandomFaults...); seen != nil {
-		t.Error(seen)
-	}
+	seen := firstShowing(t, linesWithSmall, 76, 200, breachOf(check.TreeMisreported), openUnderRandomFaults...)
+	knownbug.Open(t, "On a poor line, a viewer can in rare cases draw its stream from several peers for 10 s or more.", seen)
 }
 
 func TestEveryoneIsBackSoonAfterASmallOriginWasThrottled(t *testing.T) {

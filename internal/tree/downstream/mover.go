@@ -181,8 +181,6 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 		l.Extend(max(0, l.MoveTime-l.Left(now)))
 	case !mv.source.Flowing(now):
 		l.Extend(n.Rounds.Since(now)) // the child costs nothing then, and the whole tree may be waiting for the stream
-	case ch.dormant(now):
-		l.Extend(n.Rounds.Since(now)) // it is sent no stream, and cannot search while its line stalls
 	}
 	switch {
 	case l.State() == ledger.Evicted && l.Left(now) <= 0 && n.Uplink.Limit != 0 && n.Uplink.Limit < n.Rate:

@@ -308,12 +308,10 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 	n := f.u.node
 	stillFed := now.Sub(f.u.monitor.progressAt) < n.Tuning.Silence && l.feed.head > n.Store.Head()
 	closeEnough := tuning.CloseEnough
-	// A move that the parent has asked for stays a planned one while that parent delivers, however long the search has taken.
-	planned := f.intent == wire.Displaced || f.urgent && f.u.monitor.trouble == healthy
-	if planned { // the stream makes a round trip to a far successor, so that can never draw level with the old parent
+	if f.intent == wire.Displaced { // the stream makes a round trip to a far successor, so that can never draw level with the old parent
 		closeEnough += tuning.Distance(l.RTT)
 	}
-	if progress || (planned || f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < closeEnough {
+	if progress || (f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < closeEnough {
 		f.adopt(now, l)
 	}
 }
