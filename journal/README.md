@@ -123,6 +123,7 @@ describes the product as it is today.
 - [Bounds on the simulator's excuses, and what they showed](bounds-on-the-simulators-excuses.md)
 - [What was fixed after the fifth release, and what was not](after-the-fifth-release.md)
 - [The second pass over the fifth release's bugs](second-pass-after-the-fifth-release.md)
+- [The third pass over the fifth release's bugs](third-pass-after-the-fifth-release.md)
 - [The promises, listed and checked from outside](promises-from-outside.md)
 - [A breach is no exception](breaches-and-exceptions.md)
 - [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), and [the crowd on them](crowd-on-machines.md)
