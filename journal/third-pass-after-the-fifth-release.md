@@ -64,7 +64,10 @@ Many new tests of the origin, the replay and the gateways were not run against t
 
 ## The outside scripts
 
-These ran on builds from before the last fixes. All of `send`, `record`, `keepers`, `suspects`, `guards`, `live`, `clients` and `networks` passed, and `send/faults` passed ten seeds.
+At ff9f3046 the whole test run passed. So did 171 of the 175 outside scripts that finished, of ten folders. Three more were stopped for want of time, and three could not tell because of the 507 below.
+`tree/weak-screen-holds-building-back` failed in 4 of 5 runs, and in 2 of 4 from before this pass. So that bug is not wholly fixed, and the rest is not traced.
+
+The others ran on builds from before the last fixes. All of `send`, `record`, `keepers`, `suspects`, `guards`, `live`, `clients` and `networks` passed, and `send/faults` passed ten seeds.
 Of `ops` and `operator`, 45 of 49 passed. One failure was a regression, which is mended. The others are `close-forgets-absent-origins-seconds`, `reopening-undone` and `stale-end-at-backup`, which pass once they take 507 for an end that is in effect.
 
 The rare failure of `tree/joiners-on-one-line-darken-watchers` seems to be its rig's, whose bridge changes its hardware address. With a fixed one it passed 9 of 9 runs, on a build that had the undone fixes. The release passes it then too, though its later viewers go dark.
