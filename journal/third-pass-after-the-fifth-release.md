@@ -39,7 +39,7 @@ Two more loads that a developer ran on an overloaded machine broke a rule each, 
 - **Large tests.** Every run now has the field site's long drops, the dropped telescope with a backup, and the rehearsal. That adds three minutes.
   `TestTheQueueIsCountedInARush` passed its ten seeds in 18 minutes, which is too long for every run. The like test with failing servers was stopped unfinished after 30 minutes.
 - **Excuses of `sent-away`.** Without the one for large audiences, `crowd-small` seed 1 has two evictions beside a free slot, and neither costs a second. That excuse stays.
-  So does the forgetting of an indoor relay's slots, since they are offered to nobody.
+  The other two went in the first pass.
 - The smaller cuts of seeds, the simulator's rate of handshakes and the whole crowds were not reached.
 
 ## Tests and checkers that changed
