@@ -129,6 +129,9 @@ func (c curator) withdraw(ctx context.Context) error {
 	}
 	var decisions []catalogue.File
 	for _, it := range items {
+		if capitals, needed := catalogue.Capitals(it); needed { // first, so that no list has the withdrawal without it
+			decisions = append(decisions, capitals)
+		}
 		decisions = append(decisions, catalogue.Withdrawal(it, c.Restore))
 	}
 	if err := c.decide(ctx, decisions...); err != nil {

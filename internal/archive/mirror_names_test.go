@@ -15,7 +15,6 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 const composed, apart = "\u00c4", "A\u0308"
@@ -101,7 +100,9 @@ func TestACorrectionInAnotherUnicodeFormGetsALaterDate(t *testing.T) {
 }
 
 func TestACorrectionInAnotherCaseGetsALaterDate(t *testing.T) {
-	knownbug.Open(t, "On a drive that ignores case, a mirror can keep a withdrawn file whose correction has its size and time, and its name in another case.", correctAs(t, "M31", "m31"))
+	for _, names := range [][2]string{{"M31", "m31"}, {"m31", "M31"}, {"Ngc", "NGC"}} {
+		t.Run(names[0], func(t *testing.T) { must(t, correctAs(t, names[0], names[1])) })
+	}
 }
 
 func TestAFileFromTheStartOf1970HasADateInAMirror(t *testing.T) {

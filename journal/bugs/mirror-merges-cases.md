@@ -13,7 +13,7 @@ Marking only the later name would need one pass over the list, but then a plain 
 
 **Cost.** Each folder's list is read twice. Mirrors on Linux fetch such files once more, under the marked names.
 
-**Still open.** A correction in another case gets no later date when the first file is withdrawn. A withdrawal names its file only by a digest that keeps the case, and the index cannot find a name in any case. TestACorrectionInAnotherCaseGetsALaterDate shows it.
+[A correction in another case](correction-in-another-case.md) was mended later.
 
 **What a test of this fix found.** A mirror that deletes nothing kept an old version in the unmarked folder, and `verify --dir` passed it. That now fails, as TestAnOldVersionBesideAMarkedFolderFails shows. The old folder still stays until its owner deletes it.
 An edition's files gave 404 under their own names, and now answer at both. Each marked file took a look through its whole folder, and is now looked up by its name.

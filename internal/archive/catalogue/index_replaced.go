@@ -15,28 +15,28 @@ const replacedStep = int64(2 * time.Second)
 // withdrawal that brings an earlier one back, gets a date later than any that the name has had.
 // all has the name's rows, newest first, with the withdrawn ones.
 func (r *Records) replacedAt(shown row, all []row) (date int64) {
-	var hashes []hashStart
-	for _, version := range all {
-		hashes = append(hashes, version.hash)
-	}
-	path := ""
+	var path, folded string
 	if len(r.byPath) > 0 {
-		path = pathDigest(shown.path())
+		path, folded = pathDigest(shown.path()), pathDigest(FoldName(shown.path()))
 	}
-	for _, hash := range r.byPath[path] { // one in another Unicode form has left this name to a mirror that cannot tell the two apart
-		if !slices.Contains(hashes[:len(all)], hash) {
-			hashes = append(hashes, hash)
+	var versions []versionKey
+	for _, version := range all {
+		versions = append(versions, versionKey{version.hash, path})
+	}
+	// One in another case or Unicode form has left this name to a mirror that cannot tell the two apart.
+	for _, version := range slices.Concat(r.byPath[path], r.byPath[folded]) {
+		if !slices.Contains(versions, version) {
+			versions = append(versions, version)
 		}
 	}
-	if !slices.ContainsFunc(hashes, func(other hashStart) bool { return other != shown.hash }) {
+	if !slices.ContainsFunc(versions, func(other versionKey) bool { return other.hash != shown.hash }) {
 		return 0
 	}
 	for _, version := range all { // any of them may have been alone, and so dated by its own time
 		date = max(date, version.time, version.added)
 	}
-	changes := int64(len(hashes) - 1)
-	for _, hash := range hashes {
-		key := versionKey{hash, path}
+	changes := int64(len(versions) - 1)
+	for _, key := range versions {
 		if decision, ok := r.withdrawals[key]; ok {
 			date, changes = max(date, int64(decision.Seq)), changes+1+int64(len(r.outranked[key]))
 		}

@@ -23,6 +23,7 @@ import (
 const (
 	withdrawnPrefix = "withdrawn/" // and a hash of the path; the file's Hash is that of the version
 	restoredPrefix  = "restored/"
+	capitalsPrefix  = "capitals/"           // and hashes of a withdrawn path in lower case, and as it is
 	momentPrefix    = archived.MomentPrefix // the file's Time is when it happened
 
 	maxMomentBytes = 256
@@ -46,6 +47,12 @@ func Withdrawal(it Item, undo bool) File {
 		prefix = restoredPrefix
 	}
 	return File{Name: prefix + pathDigest(it.Path()), Hash: it.Hash}
+}
+
+// Capitals goes with the withdrawal of an item whose path has capitals, so that a name in another case can find it.
+func Capitals(it Item) (decision File, needed bool) {
+	folded, exact := pathDigest(FoldName(it.Path())), pathDigest(it.Path())
+	return File{Name: capitalsPrefix + folded + "/" + exact, Hash: it.Hash}, folded != exact
 }
 
 func pathDigest(path string) string {
@@ -98,7 +105,7 @@ func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndi
 type Records struct {
 	withdrawals map[versionKey]File
 	outranked   map[versionKey][]uint64 // the Seq of each other decision about a version
-	byPath      map[string][]hashStart  // those versions, by their path's digest
+	byPath      map[string][]versionKey // those versions, by the digest of their path, and of that in lower case
 	hashes      map[hashStart]bool      // of those versions, which spares most files the digest of their path
 	moments     map[string]File         // by momentKey
 	settings    map[string]File         // by key
@@ -117,7 +124,7 @@ type versionKey struct {
 func (r *Records) Note(e *Entry) {
 	if r.moments == nil {
 		r.withdrawals, r.hashes, r.moments, r.settings = map[versionKey]File{}, map[hashStart]bool{}, map[string]File{}, map[string]File{}
-		r.outranked, r.byPath = map[versionKey][]uint64{}, map[string][]hashStart{}
+		r.outranked, r.byPath = map[versionKey][]uint64{}, map[string][]versionKey{}
 	} else if r.shared {
 		r.withdrawals, r.hashes, r.moments, r.settings = maps.Clone(r.withdrawals), maps.Clone(r.hashes), maps.Clone(r.moments), maps.Clone(r.settings)
 		r.outranked, r.byPath = maps.Clone(r.outranked), maps.Clone(r.byPath)
@@ -129,6 +136,9 @@ func (r *Records) Note(e *Entry) {
 		case withdrawnPrefix, restoredPrefix:
 			r.hashes[start] = true
 			r.noteWithdrawal(versionKey{start, key}, f)
+		case capitalsPrefix:
+			folded, exact, _ := strings.Cut(key, "/")
+			r.file(versionKey{start, exact}, folded)
 		case momentPrefix:
 			decide(r.moments, momentKey(momentName(f)), f)
 		case settingPrefix:
@@ -141,9 +151,15 @@ func (r *Records) Note(e *Entry) {
 	}
 }
 
+func (r *Records) file(version versionKey, under string) {
+	if !slices.Contains(r.byPath[under], version) {
+		r.byPath[under] = append(slices.Clip(r.byPath[under]), version) // a clone may share the slice
+	}
+}
+
 func (r *Records) noteWithdrawal(version versionKey, f File) {
 	if old, ok := r.withdrawals[version]; !ok {
-		r.byPath[version.path] = append(slices.Clip(r.byPath[version.path]), version.hash)
+		r.file(version, version.path)
 	} else if old.Seq != f.Seq {
 		if lower := min(old.Seq, f.Seq); !slices.Contains(r.outranked[version], lower) {
 			r.outranked[version] = append(slices.Clip(r.outranked[version]), lower) // a clone may share the slice
