@@ -79,7 +79,7 @@ func newArchiveRevoke() *cobra.Command {
 
 func newArchiveVouch() *cobra.Command {
 	var data string
-	var notClosed bool
+	var notClosed, delivered bool
 	cmd := &cobra.Command{
 		Use:   "vouch --data DIR",
 		Short: "Tell an origin that it has missed nothing, so that it stops waiting",
@@ -93,6 +93,8 @@ Otherwise a revoked station can add again, and mirrors can delete files.`,
 			vouch, said := archive.VouchAtOrigin, "The origin takes its list of the archive as whole, and accepts the stations that it does not know as revoked."
 			if notClosed {
 				vouch, said = archive.VouchNotClosedAtOrigin, "The origin takes the archive as open, and archives the show. Until it restarts, files can be added here, and with new station files."
+			} else if delivered {
+				vouch, said = archive.VouchDeliveredAtOrigin, "The origin takes it that it has forgotten no sender or station. It still waits for those that it knows to hold something."
 			}
 			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return vouch(cmd.Context(), data) }); err != nil {
 				return err
@@ -102,6 +104,8 @@ Otherwise a revoked station can add again, and mirrors can delete files.`,
 		},
 	}
 	cmd.Flags().BoolVar(&notClosed, "not-closed", false, "say only that the archive was never closed, so that new stations can add while lists and earlier stations still wait")
+	cmd.Flags().BoolVar(&delivered, "delivered", false, "say only that every sender and station has been run again since an origin's disk was lost or restored, so that the archive can be closed")
+	cmd.MarkFlagsMutuallyExclusive("not-closed", "delivered")
 	cmd.Flags().StringVar(&data, "data", "", "the running origin's data `DIR`")
 	cmd.MarkFlagRequired("data")
 	return cmd

@@ -36,7 +36,7 @@ const (
 	adminFile = "desk.json"
 	// jobVersion goes in front of the secret. Change it whenever a field of adminJob is added or changes its meaning, because gob
 	// drops the fields that it does not know. Releases without a version see a wrong secret, so they do nothing either.
-	jobVersion = "job-2 "
+	jobVersion = "job-3 "
 	// versionHeader is in every reply of an origin that has a jobVersion.
 	versionHeader = "Umbra-Job-Version"
 	// maxJobBytes leaves room for a watch that resumes after a million files.
@@ -64,6 +64,8 @@ type adminJob struct {
 	Curate *Curation
 	// NotClosed vouches only that the archive has not been closed.
 	NotClosed bool
+	// Delivered vouches only for the senders and stations that a lost disk may have forgotten.
+	Delivered bool
 }
 
 // adminLine is one line of the admin API's reply. The last has End set.
@@ -145,6 +147,8 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 			r.Vouch()
 		} else if job.NotClosed {
 			r.VouchNotClosed()
+		} else if job.Delivered {
+			err = r.VouchDelivered(request.Context())
 		} else if job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 			o.awaitSeal(request.Context(), r)
@@ -228,6 +232,11 @@ func VouchAtOrigin(ctx context.Context, dataDir string) error {
 // VouchNotClosedAtOrigin gives that origin only the operator's word that the archive has not been closed.
 func VouchNotClosedAtOrigin(ctx context.Context, dataDir string) error {
 	return runAtOrigin(ctx, dataDir, adminJob{NotClosed: true}, errNotStarted(dataDir), func(station.AddEvent) {})
+}
+
+// VouchDeliveredAtOrigin gives that origin only the operator's word that every sender and station has been run again since a disk was lost.
+func VouchDeliveredAtOrigin(ctx context.Context, dataDir string) error {
+	return runAtOrigin(ctx, dataDir, adminJob{Delivered: true}, errNotStarted(dataDir), func(station.AddEvent) {})
 }
 
 // Vouch is VouchAtOrigin within the origin's process.

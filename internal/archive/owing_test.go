@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,7 +23,6 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/sent"
-	"umbra/lab/knownbug"
 )
 
 func (h *host) close(how archive.Curation) error {
@@ -302,6 +300,7 @@ func TestASenderKeepsTheArchiveOpenAfterTheOriginHasLostItsDisk(t *testing.T) {
 	s.awaitAdmin(s.origin)
 	s.await("it is closed, since the keepers know that the debt was settled", func() bool {
 		s.vouch()
+		s.origin.vouchDelivered()
 		return s.closeArchive() == nil
 	})
 }
@@ -352,27 +351,29 @@ func TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk(t *test
 	for _, h := range append(s.keepers, s.origin) {
 		h.start()
 	}
+	s.wantForgottenAwaited()
+	restartAll(s.origin)
+	s.awaitAdmin(s.origin)
+	s.origin.wantOwed(archive.Curation{}, "vouch --delivered")
+}
+
+func (h *host) vouchDelivered() {
+	h.swarm.t.Helper()
+	must(h.swarm.t, archive.VouchDeliveredAtOrigin(h.swarm.t.Context(), h.cfg.Dir))
+}
+
+// wantForgottenAwaited vouches for the list until nothing but the forgotten senders keeps the archive open.
+func (s *swarm) wantForgottenAwaited() {
+	s.t.Helper()
 	s.awaitAdmin(s.origin)
 	s.await("close refuses because of those whom it may have forgotten", func() bool {
 		s.vouch() // at each try, since keepers that bring more undo it
 		err := s.closeArchive()
 		if err == nil {
-			t.Fatal("the archive was closed while a sender held 26 s of the show")
+			s.t.Fatal("the archive was closed while a sender held 26 s of the show")
 		}
-		return strings.Contains(err.Error(), "a fault of the disk")
+		return strings.Contains(err.Error(), "vouch --delivered")
 	})
-	restartAll(s.origin)
-	s.awaitAdmin(s.origin)
-	s.origin.wantOwed(archive.Curation{}, "a fault of the disk")
-}
-
-func TestAKeeperThatStayedOnAnswersForTheDebtsOfALostDisk(t *testing.T) {
-	s := newSwarm(t, 3)
-	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
-	s.origin.wipe()
-	s.origin.start()
-	s.awaitAdmin(s.origin)
-	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })
 }
 
 func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALostDisk(t *testing.T) {
@@ -384,14 +385,49 @@ func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALos
 	s.origin.wipe()
 	mend()
 	s.origin.start()
+	s.wantForgottenAwaited()
+
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 1, Left: 26}, 1)
+	s.origin.vouchDelivered()
+	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 2, State: rpc.Settled})
+	s.await("the origin has recovered", func() bool { s.vouch(); return s.origin.origin.Status().Origin.State == "safe" })
+	restartAll(s.origin)
 	s.awaitAdmin(s.origin)
-	var seen error
-	for giveUp := time.Now().Add(patience); seen == nil && time.Now().Before(giveUp); time.Sleep(tick) {
-		if s.vouch(); s.closeArchive() == nil {
-			seen = errors.New("the archive was closed while a sender held 26 s of the show")
-		}
+	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })
+	if status := s.origin.origin.Status().Origin; status.LossesUnknown != 0 {
+		t.Errorf("nothing was lost, and the console has %+v", status)
 	}
-	knownbug.Open(t, "An origin that has lost its disk forgets a sender or station that it heard only while its keepers were on but cut off, or in its last 3 s.", seen)
+}
+
+func TestASenderThatASnapshotLacksKeepsTheArchiveOpen(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	s.rollBackAfter(func() {
+		s.awaitCheckpointOnKeepers(during(func() { s.addFrame(2000) }).to)
+		for _, h := range s.keepers {
+			h.stop()
+		}
+		s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 1, Left: 26, State: rpc.Stopped})
+	})
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.wantForgottenAwaited()
+}
+
+func TestASenderThatOnlyTheBackupsLostDiskKnewKeepsTheArchiveOpen(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.awaitState("safe") // its first empty disk has forgotten nobody
+	backup.wipe()
+	backup.start()
+	s.awaitPair(backup)
+	s.wantForgottenAwaited()
+	s.awaitAdmin(backup)
+	backup.vouchDelivered()
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
 func TestAnUpgradeRemembersASenderWhoseSecondsStillWaitOnTheDisk(t *testing.T) {

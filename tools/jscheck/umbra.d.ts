@@ -210,7 +210,7 @@ interface ArchiveAtOrigin {
 }
 
 interface Debtor {
-  kind: "sender" | "station" | "origin";
+  kind: "sender" | "station" | "origin" | "forgotten";
   telescope?: string;
   left: number;
   silent: boolean;

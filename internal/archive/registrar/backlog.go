@@ -41,13 +41,13 @@ type backlogState struct {
 	Gone rpc.Unarchived
 }
 
-// take replaces the last report.
-func (b *backlog) take(report rpc.Report) {
+// take replaces the last report, and says whether the other origin has lost its disk since that one.
+func (b *backlog) take(report rpc.Report) (lostDisk bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s, now := &b.state, report.Unarchived
 	now.Lost, now.Dropped = now.Lost+report.Besides.Lost, now.Dropped+report.Besides.Dropped // only its disk has those counts too
-	if report.Run != s.Run && report.LostDisk {                                              // the disk may also be an old copy, which has some of them
+	if lostDisk = s.Run != 0 && report.Run != s.Run && report.LostDisk; lostDisk {           // the disk may also be an old copy, which has some of them
 		s.Gone.Waiting = slices.Concat(s.Gone.Waiting, without(s.Last.Waiting, now.Waiting))
 		s.Gone.Lost += max(0, s.Last.Lost-now.Lost) + max(0, s.Last.Unnamed-now.Unnamed)
 		s.Gone.Dropped += max(0, s.Last.Dropped-now.Dropped)
@@ -57,6 +57,7 @@ func (b *backlog) take(report rpc.Report) {
 		b.scanned, s.Gone.Waiting = nil, without(s.Gone.Waiting, now.Waiting)
 	}
 	s.Run, s.Last, b.version = report.Run, now, b.version+1
+	return lostDisk
 }
 
 // everHeard reports whether the other origin has reported to this disk.

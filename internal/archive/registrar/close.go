@@ -25,8 +25,11 @@ var (
 	errNotCurrent  = errors.New("the origin cannot tell yet whether it knows of all that was archived: start the earlier keepers or the other origin, or run 'umbra archive vouch'")
 	errStillAdded  = errors.New("the show or some files are still being archived: end the broadcast, stop the stations, and wait until no second is waiting")
 	errNotCompared = errors.New("the two origins have not read each other yet, so one may hold seconds that the other has lost: check the line between them, or add --give-up")
-	errFewSaved    = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
-	errFewHaveAll  = errors.New("fewer than three hosts could be given the whole list: start more keepers")
+	errForgotten   = errors.New("an origin's disk was lost or restored, so it may have forgotten a sender or a station that still holds something. " +
+		"Run each of them again until it has delivered everything, and then run 'umbra archive vouch --delivered'. " +
+		"If one is gone, add --give-up, and what it still holds will never be archived")
+	errFewSaved   = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
+	errFewHaveAll = errors.New("fewer than three hosts could be given the whole list: start more keepers")
 )
 
 // Closed reports whether the archive takes nothing more.
@@ -168,12 +171,15 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 		return nil, errStillAdded
 	}
 	r.recallDebts()
-	r.weighForgottenDebts(ctx)
+	r.noticeOtherRuns()
 	other, err := r.confer(ctx)
 	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
 	var reasons []string
 	flag := "--last-origin"
 	for _, d := range debtors {
+		if d.Kind == ForgottenKind {
+			continue
+		}
 		onlyAbsent := d.Kind == OriginKind && d.Left == 0
 		if !onlyAbsent {
 			flag = "--give-up"
@@ -186,6 +192,9 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 		return nil, fmt.Errorf("%s. End the broadcast, and let each of them run until it has delivered everything. "+
 			"If a sender's telescope was removed, add it again and give the sender the new key. "+
 			"If that cannot be, add %s, and what they still hold will never be archived", strings.Join(reasons, "; "), flag)
+	}
+	if !how.GiveUp && slices.Contains(debtors, forgottenDebtor) {
+		return nil, errForgotten
 	}
 	return debtors, nil
 }

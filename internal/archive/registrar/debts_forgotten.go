@@ -2,50 +2,40 @@ package registrar
 
 import (
 	"context"
+	"errors"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/base/task"
 )
 
-// A run whose disk is lost may have gone on after its last known checkpoint, and heard senders and stations of which no note tells.
-// Only a peer that has been on ever since can say that it did not. Without one, a debt stands for those, and only the operator can give it up.
+// An origin may have heard a sender or a station of which no peer was told: a keeper that was cut off looks like one that saw the origin fail.
+// So whenever an origin's disk is known to be lost or old, a debt stands for all whom it may have forgotten. Only the operator can settle that.
 
-// seekForgottenDebts weighs them once the keepers have answered, and then gives such a peer a little longer.
-func (r *Registrar) seekForgottenDebts(ctx context.Context) {
-	for tries := 0; r.mayHaveForgottenDebts() && tries < recoveryTicks && task.Sleep(ctx, r.Tick); {
-		if r.weighForgottenDebts(ctx) {
-			tries++
-		}
-	}
-}
+// lostFolder marks such a debt. No station has an empty name, so none takes it up.
+const lostFolder = 1
 
-// mayHaveForgottenDebts is false for a backup, whose empty disk is usually its first.
-func (r *Registrar) mayHaveForgottenDebts() bool {
-	return r.lostDisk && !r.beganAsBackup && !r.lossWatched.Load() && !r.Closed()
-}
+var errWordNotSaved = errors.New("the origin has taken your word, but its disk takes no writes, so give it again after a restart")
 
-// weighForgottenDebts adds or settles that debt. It reports false if it is too soon to tell, or no run that the disk lacks is known.
-func (r *Registrar) weighForgottenDebts(ctx context.Context) (weighed bool) {
-	if !r.mayHaveForgottenDebts() || r.mayHaveOldDisk() || !r.hasLaterCheckpoint() {
-		return false
-	}
-	var last int64
-	own := r.checkpointer.runID()
-	for _, c := range r.Checkpoints.All() {
-		if c.Run != own {
-			last = max(last, c.To)
-		}
-	}
-	since := min(r.nodeTime(last), 0)
-	other, _, inTouch := r.other()
-	present, _ := r.View(nil)
+// awaitForgotten adds the debt for a run that began on such a disk. Both origins name it by that run, so they have the same one.
+func (r *Registrar) awaitForgotten(run catalogue.RunID) {
 	word := unknownDebtor
-	if word.Run = uint64(own); inTouch && r.hasGossipedSince(ctx, other, since) || len(r.stayedSince(ctx, present, since)) > 0 {
-		word.State = rpc.Settled
-		defer r.lossWatched.Store(true)
-	} else if ctx.Err() != nil {
-		return false
-	}
+	word.Run, word.Folder = uint64(run), lostFolder
 	r.debts.merge(never, []rpc.Debt{word})
-	return true
+}
+
+func isForgotten(d rpc.Debt) bool { return sameSource(d, unknownDebtor) && d.Folder == lostFolder }
+
+// VouchDelivered takes the operator's word that every sender and station has been run again since a disk was lost. Those that are known to owe still do.
+func (r *Registrar) VouchDelivered(ctx context.Context) error {
+	r.recallDebts()
+	if other, err := r.confer(ctx); err == nil {
+		r.shareDebts(ctx, other) // a debt that this misses stays open
+	}
+	r.debts.move(rpc.Settled, func(d debt) bool { return isForgotten(d.Debt) && isOpen(d.Debt) })
+	r.debts.save(r.FS)
+	r.checkpointer.sign()
+	if !r.DiskHasAll() {
+		return errWordNotSaved
+	}
+	return nil
 }

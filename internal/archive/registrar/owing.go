@@ -23,7 +23,11 @@ const (
 	SenderKind  = "sender"
 	StationKind = "station"
 	OriginKind  = "origin"
+	// ForgottenKind stands for the senders and stations that only a lost disk knew of.
+	ForgottenKind = "forgotten"
 )
+
+var forgottenDebtor = Debtor{Kind: ForgottenKind, Silent: true}
 
 // Debtor is a program that may hold something which the archive lacks.
 type Debtor struct {
@@ -146,12 +150,14 @@ func (r *Registrar) mayOwe(d debt) bool {
 // debtors lists those who may still owe something. otherAnswers says whether the other origin, if there is one, is being heard.
 func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 	for _, d := range r.debts.all() {
-		if r.mayOwe(d) {
-			kind := SenderKind
-			if d.Station {
-				kind = StationKind
-			}
-			list = append(list, Debtor{kind, d.Telescope, d.Left, !r.hears(d)})
+		switch {
+		case !r.mayOwe(d):
+		case !d.Station:
+			list = append(list, Debtor{SenderKind, d.Telescope, d.Left, !r.hears(d)})
+		case !isForgotten(d.Debt):
+			list = append(list, Debtor{StationKind, d.Telescope, d.Left, !r.hears(d)})
+		case !slices.Contains(list, forgottenDebtor):
+			list = append(list, forgottenDebtor)
 		}
 	}
 	if waiting, _, _ := r.backlog.counts(); waiting > 0 || !otherAnswers && r.checkpointer.isPaired() {

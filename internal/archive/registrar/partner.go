@@ -73,7 +73,9 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 	if report.LostDisk && r.tookOverUnheard() { // nobody can tell any more
 		r.stream.feed.CountUnknown(Unknown{Other: 1})
 	}
-	r.backlog.take(report)
+	if r.backlog.take(report) {
+		r.awaitForgotten(report.Run)
+	}
 	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
 	r.unconfirmed.follow(report.Run)
 	return true

@@ -62,10 +62,8 @@ type Registrar struct {
 	relay relay
 
 	checkpointer     *checkpointer
-	lostDisk         bool // at the start
-	stayedOn         bool // its BootNote was whole at the start, and the break was brief
-	beganAsBackup    bool
-	lossWatched      atomic.Bool // a peer has been on ever since the last checkpoint of a run that the disk lacks
+	lostDisk         bool        // at the start
+	stayedOn         bool        // its BootNote was whole at the start, and the break was brief
 	recovering       atomic.Bool // from that
 	diskCheck        diskCheck
 	grantsHeld       atomic.Bool // see grantsHeldFile
@@ -134,7 +132,12 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.isUnwatched, r.partner.earlier)
 	r.measureBreak(feed)
 	r.recall(feed.BootNote, feed.Folder)
-	r.stayedOn, r.beganAsBackup = r.hasOwnHistory() && r.breakWasBrief(), cfg.Standby
+	r.stayedOn = r.hasOwnHistory() && r.breakWasBrief()
+	// A backup's empty disk is usually its first. The other origin knows if it is not.
+	if lostDisk && !cfg.Standby || r.lacksRemembered() {
+		r.awaitForgotten(r.checkpointer.runID())
+		r.debts.save(r.FS)
+	}
 	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
@@ -167,7 +170,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := rpc.NewConnectionRate(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.keepDebts, r.seekForgottenDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.stayAwake, r.watchForPauses, r.finishInterrupted, r.secureEndedRuns)...)
+		r.followPartner, r.keepDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.stayAwake, r.watchForPauses, r.finishInterrupted, r.secureEndedRuns)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

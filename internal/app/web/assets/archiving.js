@@ -48,6 +48,11 @@ function showRisks(origin) {
 
 /** @param {Debtor} debtor */
 function debtorLine({ kind, telescope, left, silent }) {
+  if (kind === "forgotten") {
+    return make("li", {},
+      make("span", {}, "Senders and stations that only a lost or restored disk knew of. Once each has run again, run umbra archive vouch --delivered."),
+      make("strong", { "data-tone": "degraded" }, "unknown"));
+  }
   const amount = `${plural(left, kind === "station" ? "file" : "second")} left`;
   return make("li", {},
     make("span", {}, kind === "origin" ? "The other origin" : telescope ? `The ${kind} of ${telescope}` : kind === "sender" ? "The sender" : "A sender or a station"),
