@@ -25,7 +25,11 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 	if err != nil {
 		return nil, err
 	}
-	if catalogue.RevokedOnDisk(disk.Dir(filepath.Join(dataDir, Folder)), telescope) {
+	folder := disk.Dir(filepath.Join(dataDir, Folder))
+	if catalogue.ClosedOnDisk(folder) {
+		return nil, registrar.ErrClosed
+	}
+	if catalogue.RevokedOnDisk(folder, telescope) {
 		return nil, fmt.Errorf("the name %q was revoked, and no station file for it will ever work: choose another name", telescope)
 	}
 	authority, err := station.ParseCredentials(file)

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
@@ -215,5 +217,43 @@ func TestAnEndThatIsHeardOfAfterTheClosingTakesNothingFromTheShow(t *testing.T) 
 	s.await("there is a list", func() bool { items, err = s.list(s.link); return err == nil })
 	if len(items) != 2 {
 		t.Errorf("it has %d seconds, and was closed with 2", len(items))
+	}
+}
+
+func TestAnArchiveIsNotClosedWhileAnotherComputerKnowsNoneOfItsKeepers(t *testing.T) {
+	for name, leave := range map[string]func(*swarm){
+		"the origin has moved": (*swarm).moveOrigin,
+		"the backup is cut off": func(s *swarm) {
+			backup, cut := s.addFarSide(0)
+			s.awaitReadings(backup)
+			cut.Store(true)
+			restartAll(s.origin)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 0)
+			s.awaitAdmin(s.origin)
+			leave(s)
+			s.addThreeKeepers()
+			s.await("close refuses because of that computer", func() bool {
+				s.vouch()
+				err := s.origin.close(archive.Curation{GiveUp: true})
+				if err == nil {
+					t.Fatal("it was closed")
+				}
+				return strings.Contains(err.Error(), "may know none of the keepers")
+			})
+			s.await("it is closed", func() bool { s.vouch(); return s.origin.close(archive.Curation{GiveUp: true, LastOrigin: true}) == nil })
+		})
+	}
+}
+
+func TestAClosedArchiveGivesNoStationFile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	s.await("it is closed", func() bool { return s.closeArchive() == nil })
+	s.origin.stop()
+	if file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "west"); file != nil || !errors.Is(err, registrar.ErrClosed) {
+		t.Errorf("it gave %d bytes and the error %v", len(file), err)
 	}
 }

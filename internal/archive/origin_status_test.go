@@ -15,15 +15,9 @@ func TestOriginCountsWhatEveryRunArchived(t *testing.T) {
 	for seq := range uint64(3) {
 		s.archived(s.show(seq+1, noise(1000), s.keepers))
 	}
-	restore := func() {
-		s.origin.wipe()
+	for _, stop := range []func(){func() { s.origin.stop() }, s.origin.wipe} {
+		stop()
 		s.origin.start()
-		s.awaitState("owed")
-		s.awaitAdmin(s.origin)
-		s.origin.vouchDelivered()
-	}
-	for _, restart := range []func(){func() { restartAll(s.origin) }, restore} {
-		restart()
 		s.await("the archive is found safe", func() bool { return s.origin.origin.Status().Origin.State == "safe" })
 		if got := s.origin.origin.Status().Origin; got.ChunksArchived != 3 || got.FilesArchived != 2 {
 			t.Fatalf("%d chunks and %d files, want 3 and 2", got.ChunksArchived, got.FilesArchived)

@@ -391,7 +391,7 @@ func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALos
 	s.origin.vouchDelivered()
 	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 2, State: rpc.Settled})
-	s.await("the origin has recovered", func() bool { s.vouch(); return s.origin.origin.Status().Origin.State == "safe" })
+	s.awaitState("safe")
 	restartAll(s.origin)
 	s.awaitAdmin(s.origin)
 	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })

@@ -38,17 +38,22 @@ func (c *Catalogue) Revoked(telescope string) bool {
 
 // RevokedOnDisk is Revoked for a catalogue that is not open, or is another process's. It changes nothing,
 // and passes over what it cannot read, so only the answer true is certain.
-func RevokedOnDisk(fsys disk.FS, telescope string) (revoked bool) {
+func RevokedOnDisk(fsys disk.FS, telescope string) bool {
+	return isOnDisk(fsys, func(e *Entry) bool {
+		name, ok := e.revokes()
+		return ok && FoldName(name) == FoldName(telescope)
+	})
+}
+
+func isOnDisk(fsys disk.FS, sought func(*Entry) bool) (found bool) {
 	names, _ := fsys.ReadDir(logDir)
 	for _, run := range logsAmong(names) {
 		decodeAll(func(emit func(Signed) bool) error { return scanLog(fsys, run, emit) }, func(_ Signed, e *Entry) bool {
-			if name, ok := e.revokes(); ok && FoldName(name) == FoldName(telescope) {
-				revoked = true
-			}
-			return !revoked
+			found = found || sought(e)
+			return !found
 		})
 	}
-	return revoked
+	return found
 }
 
 // Admit returns the telescope that a station may add to.

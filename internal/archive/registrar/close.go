@@ -28,6 +28,8 @@ var (
 	errForgotten   = errors.New("an origin's disk was lost or restored, so it may have forgotten a sender or a station that still holds something. " +
 		"Run each of them again until it has delivered everything, and then run 'umbra archive vouch --delivered'. " +
 		"If one is gone, add --give-up, and what it still holds will never be archived")
+	errCouldMissClosing = errors.New("the other origin, or a computer that this one has moved from, may know none of the keepers that answer, and could go on adding files to others. " +
+		"Start the other origin, or the keepers that are off. If no origin will ever run there again, add --last-origin")
 	errFewSaved   = errors.New("fewer than three hosts have written the closing to their disks: start more keepers, or free some space on theirs")
 	errFewHaveAll = errors.New("fewer than three hosts could be given the whole list: start more keepers")
 )
@@ -172,6 +174,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 	}
 	r.recallDebts()
 	r.noticeOtherRuns()
+	r.weighForgottenDebts(ctx)
 	other, err := r.confer(ctx)
 	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
 	var reasons []string
@@ -193,7 +196,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 			"If a sender's telescope was removed, add it again and give the sender the new key. "+
 			"If that cannot be, add %s, and what they still hold will never be archived", strings.Join(reasons, "; "), flag)
 	}
-	if !how.GiveUp && slices.Contains(debtors, forgottenDebtor) {
+	if !how.GiveUp && slices.ContainsFunc(debtors, func(d Debtor) bool { return d.Kind == ForgottenKind }) {
 		return nil, errForgotten
 	}
 	return debtors, nil
@@ -213,11 +216,14 @@ func (r *Registrar) checkKeepersAnswer(ctx context.Context, lastOrigin bool) err
 		return nil
 	}
 	silent, enough := r.callEnough(ctx, up, answers)
-	if enough {
-		return nil
+	if !enough {
+		return fmt.Errorf("these keepers have not answered: %s. A backup origin, or one on an older copy of this folder, could go on adding files to them. "+
+			"Start those keepers. If no such origin will ever run, add --last-origin", hostNames(silent))
 	}
-	return fmt.Errorf("these keepers have not answered: %s. A backup origin, or one on an older copy of this folder, could go on adding files to them. "+
-		"Start those keepers. If no such origin will ever run, add --last-origin", hostNames(silent))
+	if s := (spread{keepers: otherThan(r.lastHeard(), silent), partner: r.partnerAnswers()}); r.partnerCouldHide(ctx, s) || r.formerCouldHide(ctx, s) {
+		return errCouldMissClosing
+	}
+	return nil
 }
 
 // sendLogs returns some hosts that now have all entries up to heads.

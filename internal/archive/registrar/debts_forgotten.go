@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
 )
 
 // An origin may have heard a sender or a station of which no peer was told: a keeper that was cut off looks like one that saw the origin fail.
@@ -16,11 +17,15 @@ const lostFolder = 1
 
 var errWordNotSaved = errors.New("the origin has taken your word, but its disk takes no writes, so give it again after a restart")
 
-// awaitForgotten adds the debt for a run that began on such a disk. Both origins name it by that run, so they have the same one.
-func (r *Registrar) awaitForgotten(run catalogue.RunID) {
+// forgottenBy returns the debt for a run that began on such a disk. Both origins name it by that run, so they have the same one.
+func forgottenBy(run catalogue.RunID) rpc.Debt {
 	word := unknownDebtor
 	word.Run, word.Folder = uint64(run), lostFolder
-	r.debts.merge(never, []rpc.Debt{word})
+	return word
+}
+
+func (r *Registrar) awaitForgotten(run catalogue.RunID) {
+	r.debts.merge(never, []rpc.Debt{forgottenBy(run)})
 }
 
 func isForgotten(d rpc.Debt) bool { return sameSource(d, unknownDebtor) && d.Folder == lostFolder }
@@ -28,6 +33,7 @@ func isForgotten(d rpc.Debt) bool { return sameSource(d, unknownDebtor) && d.Fol
 // VouchDelivered takes the operator's word that every sender and station has been run again since a disk was lost. Those that are known to owe still do.
 func (r *Registrar) VouchDelivered(ctx context.Context) error {
 	r.recallDebts()
+	r.lossWatched.Store(true)
 	if other, err := r.confer(ctx); err == nil {
 		r.shareDebts(ctx, other) // a debt that this misses stays open
 	}
@@ -38,4 +44,48 @@ func (r *Registrar) VouchDelivered(ctx context.Context) error {
 		return errWordNotSaved
 	}
 	return nil
+}
+
+// If no peer has been on ever since the last checkpoint, the lost run may have gone on for any time. A second such debt then makes the console warn.
+// unwatchedRun marks it, in a bit that no RunID uses.
+const unwatchedRun = 1
+
+// seekForgottenDebts weighs them once the keepers have answered, and then gives such a peer a little longer.
+func (r *Registrar) seekForgottenDebts(ctx context.Context) {
+	for tries := 0; r.mayHaveForgottenDebts() && tries < recoveryTicks && task.Sleep(ctx, r.Tick); {
+		if r.weighForgottenDebts(ctx) {
+			tries++
+		}
+	}
+}
+
+// mayHaveForgottenDebts is false for a backup, whose empty disk is usually its first.
+func (r *Registrar) mayHaveForgottenDebts() bool {
+	return r.lostDisk && !r.beganAsBackup && !r.lossWatched.Load() && !r.Closed()
+}
+
+// weighForgottenDebts adds or settles that debt. It reports false if it is too soon to tell, or no run that the disk lacks is known.
+func (r *Registrar) weighForgottenDebts(ctx context.Context) (weighed bool) {
+	if !r.mayHaveForgottenDebts() || r.mayHaveOldDisk() || !r.hasLaterCheckpoint() {
+		return false
+	}
+	var last int64
+	own := r.checkpointer.runID()
+	for _, c := range r.Checkpoints.All() {
+		if c.Run != own {
+			last = max(last, c.To)
+		}
+	}
+	since := min(r.nodeTime(last), 0)
+	other, _, inTouch := r.other()
+	present, _ := r.View(nil)
+	word := forgottenBy(own)
+	if word.Run |= unwatchedRun; inTouch && r.hasGossipedSince(ctx, other, since) || len(r.stayedSince(ctx, present, since)) > 0 {
+		word.State = rpc.Settled
+		defer r.lossWatched.Store(true)
+	} else if ctx.Err() != nil {
+		return false
+	}
+	r.debts.merge(never, []rpc.Debt{word})
+	return true
 }

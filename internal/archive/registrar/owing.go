@@ -27,8 +27,6 @@ const (
 	ForgottenKind = "forgotten"
 )
 
-var forgottenDebtor = Debtor{Kind: ForgottenKind, Silent: true}
-
 // Debtor is a program that may hold something which the archive lacks.
 type Debtor struct {
 	Kind      string `json:"kind"`
@@ -149,6 +147,7 @@ func (r *Registrar) mayOwe(d debt) bool {
 
 // debtors lists those who may still owe something. otherAnswers says whether the other origin, if there is one, is being heard.
 func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
+	var forgotten Debtor
 	for _, d := range r.debts.all() {
 		switch {
 		case !r.mayOwe(d):
@@ -156,9 +155,12 @@ func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 			list = append(list, Debtor{SenderKind, d.Telescope, d.Left, !r.hears(d)})
 		case !isForgotten(d.Debt):
 			list = append(list, Debtor{StationKind, d.Telescope, d.Left, !r.hears(d)})
-		case !slices.Contains(list, forgottenDebtor):
-			list = append(list, forgottenDebtor)
+		default:
+			forgotten = Debtor{Kind: ForgottenKind, Silent: forgotten.Silent || d.Run&unwatchedRun != 0}
 		}
+	}
+	if forgotten.Kind != "" {
+		list = append(list, forgotten)
 	}
 	if waiting, _, _ := r.backlog.counts(); waiting > 0 || !otherAnswers && r.checkpointer.isPaired() {
 		list = append(list, Debtor{Kind: OriginKind, Left: waiting, Silent: !otherAnswers})

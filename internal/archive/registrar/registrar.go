@@ -62,8 +62,10 @@ type Registrar struct {
 	relay relay
 
 	checkpointer     *checkpointer
-	lostDisk         bool        // at the start
-	stayedOn         bool        // its BootNote was whole at the start, and the break was brief
+	lostDisk         bool // at the start
+	stayedOn         bool // its BootNote was whole at the start, and the break was brief
+	beganAsBackup    bool
+	lossWatched      atomic.Bool // a peer or the operator answers for the time since the last checkpoint of a run that the disk lacks
 	recovering       atomic.Bool // from that
 	diskCheck        diskCheck
 	grantsHeld       atomic.Bool // see grantsHeldFile
@@ -132,7 +134,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.isUnwatched, r.partner.earlier)
 	r.measureBreak(feed)
 	r.recall(feed.BootNote, feed.Folder)
-	r.stayedOn = r.hasOwnHistory() && r.breakWasBrief()
+	r.stayedOn, r.beganAsBackup = r.hasOwnHistory() && r.breakWasBrief(), cfg.Standby
 	// A backup's empty disk is usually its first. The other origin knows if it is not.
 	if lostDisk && !cfg.Standby || r.lacksRemembered() {
 		r.awaitForgotten(r.checkpointer.runID())
@@ -170,7 +172,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := rpc.NewConnectionRate(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
-		r.followPartner, r.keepDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.stayAwake, r.watchForPauses, r.finishInterrupted, r.secureEndedRuns)...)
+		r.followPartner, r.keepDebts, r.seekForgottenDebts, r.stream.dropOffAir, r.askHolders, r.coverByKeepers, r.readWhenWanted, r.settleDoubts, r.stayAwake, r.watchForPauses, r.finishInterrupted, r.secureEndedRuns)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

@@ -27,7 +27,7 @@ const VERDICTS = {
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
   "owed": () => ["The archive may not have everything yet. Leave the origin running for these:", "degraded"],
   "set-aside": (origin) => [`The archive and the replay lack ${plural(origin.chunks_set_aside, "second")} that seemed to be from after an end, though viewers may have seen that video. It is only in archive/maybe-on-air in an origin's data folder. Move it away or delete it.${unknown(origin)}`, "plain"],
-  "safe": (origin) => [`${noRisk(origin.oldest_answer_s)}${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
+  "safe": (origin) => [`${noRisk(origin.oldest_answer_s)}${unknown(origin)}`, origin.losses_unknown || origin.owing?.some(({ kind }) => kind === "forgotten") ? "plain" : "good"],
 };
 
 /** @param {ShelfAtRisk} shelf */
@@ -61,7 +61,7 @@ function debtorLine({ kind, telescope, left, silent }) {
 
 /** A show that is going well always has a few seconds on their way, and those are not listed. @param {ArchiveAtOrigin | undefined} origin */
 function showDebtors(origin) {
-  const listed = (origin?.owing ?? []).filter(({ silent }) => silent || origin?.state === "owed");
+  const listed = (origin?.owing ?? []).filter(({ kind, silent }) => silent || kind === "forgotten" || origin?.state === "owed");
   fill("owing", listed.map(debtorLine));
   show({ owing: listed.length > 0 });
 }
