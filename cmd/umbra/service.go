@@ -19,6 +19,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/viewer"
+	"umbra/internal/base/disk"
 	"umbra/internal/net/invite"
 )
 
@@ -49,8 +50,13 @@ func newServiceCommand() *cobra.Command {
 	cmd.AddCommand(
 		keeperServiceCommand("install", "Install a keeper or a relay as a service, and start it", installService),
 		keeperServiceCommand("print", "Print the systemd unit that install would write", func(cmd *cobra.Command, c *service.Config) error {
-			// The unit may be meant for another computer, so this is no failure.
-			if _, err := makeDataFolder(cmd); err != nil {
+			// The unit may be meant for another computer, so this is no failure unless the pass would be lost.
+			switch _, err := makeDataFolder(cmd); {
+			case cmd.Flags().Changed("pass") && err != nil:
+				return fmt.Errorf("the pass cannot be saved in the data folder: %w", err)
+			case cmd.Flags().Changed("pass"):
+				fmt.Fprintf(cmd.ErrOrStderr(), "umbra: the pass is in %s in the data folder, and the unit needs that file.\n", datadir.ServiceFile)
+			case err != nil:
 				fmt.Fprintf(cmd.ErrOrStderr(), "umbra: %v\nThe service will wait until 'umbra keep' has been run on that folder once.\n", err)
 			}
 			setup := setupFor("linux", c, os.Getenv, cmd.Flag("data").Value.String())
@@ -129,7 +135,11 @@ func keeperServiceCommand(name, short string, act func(*cobra.Command, *service.
 			c.Arguments, c.Description = slices.Insert(c.Arguments, 2, relayArgument), "Carries viewers of an umbra broadcast"
 		}
 		for _, flag := range slices.Concat(serviceFlags, relayFlags) {
-			if flags.Changed(flag) {
+			switch {
+			case !flags.Changed(flag):
+			case flag == "pass": // every user of the computer can read a unit, and a command line
+				c.Arguments = append(c.Arguments, "--"+configFlagName+"="+filepath.Join(data, datadir.ServiceFile))
+			default:
 				c.Arguments = append(c.Arguments, "--"+flag+"="+cmd.Flag(flag).Value.String())
 			}
 		}
@@ -178,12 +188,21 @@ func serviceConfig() *service.Config {
 
 // makeDataFolder makes the folder now, while somebody is there to see that its
 // drive is mounted. The service itself only ever waits for it. It returns the token
-// for the keeper's page, which a service has no window to print.
+// for the keeper's page, which a service has no window to print. A relay's pass is saved there too.
 func makeDataFolder(cmd *cobra.Command) (token string, err error) {
 	path := cmd.Flag("data").Value.String()
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return "", fmt.Errorf("mount the drive for the data folder, or make the folder above it: %w", err)
 	}
+	token, err = makeToken(path)
+	if pass := cmd.Flag("pass"); err == nil && pass.Changed {
+		err = disk.WriteFile(disk.Dir(path), datadir.ServiceFile, []byte("pass = "+strings.TrimSpace(pass.Value.String())+"\n"))
+	}
+	return token, err
+}
+
+// makeToken returns the token of a data folder, and makes both if need be.
+func makeToken(path string) (string, error) {
 	dir, err := datadir.Open(path)
 	if errors.Is(err, datadir.ErrInUse) { // by a keeper that was started by hand, and has saved its token
 		secrets, _, err := (&datadir.Dir{Path: path}).PeerSecrets()

@@ -71,6 +71,15 @@ func TestThePackageHasAServiceWithItsPortsAndLimits(t *testing.T) {
 	}
 }
 
+func TestOnlyAPurgeRemovesTheFileWithThePass(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, os.WriteFile("postrm", serverFile("postrm"), 0o755))
+	// The script finds none of the system's tools for services.
+	shell(t, `mkdir -p bin etc/umbra; ln -s "$(command -v rm)" "$(command -v rmdir)" bin; echo pass = x >etc/umbra/relay.conf; export DPKG_ROOT="$PWD"
+		PATH="$PWD/bin" ./postrm remove; test -s etc/umbra/relay.conf
+		PATH="$PWD/bin" ./postrm purge; test ! -e etc/umbra`)
+}
+
 func TestDebianSortsTheVersionsInTheirOrder(t *testing.T) {
 	need(t, "dpkg")
 	versions := []string{"2801a211", "e31b68fb-dirty", "v0.0.1", "v1.0.0-beta2", "v1.0.0-rc1", "v1.0.0", "v1.0.0-3-g2801a211", "1.0.1", "v1.10.0"}

@@ -8,6 +8,9 @@ import (
 // SecretsFile holds the token that unlocks a process's controls.
 const SecretsFile = "secrets.json"
 
+// ServiceFile holds the pass of a relay that runs as a service, as a line for --config.
+const ServiceFile = "umbra-service.conf"
+
 // PeerSecrets is the SecretsFile of a viewer or keeper.
 type PeerSecrets struct {
 	Token string `json:"token"`
