@@ -26,6 +26,8 @@ const (
 type DecisionLog struct {
 	Settings []catalogue.Setting
 	Marks    []catalogue.Mark
+	// OldBreaks are outranked records of times off air. One may be from an earlier reopening than the one that stands.
+	OldBreaks []catalogue.Setting
 	// Synced says that the catalogue has been compared with another peer's since the start.
 	Synced bool
 	// Recovering says that the disk was lost or restored, and that keepers which are off may have later records.
@@ -44,7 +46,7 @@ func DecisionLogOf(r *registrar.Registrar) (log DecisionLog, open bool) {
 	if log.Recovering && !log.Synced {
 		return log, false
 	}
-	log.Settings, log.Marks = r.Catalogue.Settings(), r.Catalogue.Marks()
+	log.Settings, log.Marks, log.OldBreaks = r.Catalogue.Settings(), r.Catalogue.Marks(), r.Catalogue.OldBreaks()
 	return log, true
 }
 

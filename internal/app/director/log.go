@@ -33,6 +33,7 @@ func (x *LogExchange) Read(set decision.Set, log archive.DecisionLog, flags Flag
 	}
 	later = withoutUnfitRate(later, set, flags)
 	later = append(later, missedBreak(set.Merge(later...), log, unit.Never)...)
+	later = append(later, firstReopenings(set.Merge(later...), log)...)
 	return append(later, x.moments.read(set.Merge(later...), log)...)
 }
 
@@ -49,7 +50,19 @@ func missedBreak(set decision.Set, log archive.DecisionLog, latest unit.Instant)
 	if i < 0 || decision.Compare(log.Settings[i].Decided(), set.Get(decision.End)) >= 0 {
 		return nil
 	}
-	with := set.KeepingEndOf(decision.Set{}.Merge(log.Settings[i].Decided()), latest)
+	return addedTo(set, set.KeepingEndOf(decision.Set{}.Merge(log.Settings[i].Decided()), latest))
+}
+
+// firstReopenings shortens each break that another origin had ended sooner. That one may never return to say so.
+func firstReopenings(set decision.Set, log archive.DecisionLog) []decision.Decision {
+	var breaks []decision.Decision
+	for _, s := range slices.Concat(log.OldBreaks, log.Settings) {
+		breaks = append(breaks, s.Decided())
+	}
+	return addedTo(set, set.KeepingReopenings(breaks))
+}
+
+func addedTo(set, with decision.Set) []decision.Decision {
 	return slices.DeleteFunc(slices.Clone(with.All()), func(d decision.Decision) bool { return d == set.Get(d.Key) })
 }
 

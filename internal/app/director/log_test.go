@@ -24,7 +24,9 @@ func (l *keptLog) record(files ...catalogue.File) error {
 	return nil
 }
 
-func (l *keptLog) view() archive.DecisionLog { return archive.DecisionLog{Settings: l.Settings()} }
+func (l *keptLog) view() archive.DecisionLog {
+	return archive.DecisionLog{Settings: l.Settings(), OldBreaks: l.OldBreaks()}
+}
 
 func TestEveryDecisionComesBackFromTheLog(t *testing.T) {
 	usual := Flags{Title: "Rehearsal", Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps, Telescopes: []string{"east"}}
@@ -130,6 +132,34 @@ func TestOnlyAnEndAfterAReopeningHasANewVersion(t *testing.T) {
 		set := before.WithEndOn(1, someTime+200, true)
 		if got := set.Merge(new(LogExchange).Read(set, log.view(), Flags{}, false)...).EndVersion(); got != want {
 			t.Errorf("the version is %d, not %d", got, want)
+		}
+	}
+}
+
+func TestTheLogEndsABreakAtTheFirstOfTwoReopenings(t *testing.T) {
+	ended := decision.Set{}.WithEndOn(7, someTime+10, true)
+	first, second := ended.WithEndOn(7, someTime+20, false), ended.WithEndOn(7, someTime+40, false)
+	for name, c := range map[string]struct {
+		logged []decision.Set
+		own    decision.Set
+	}{
+		"the first is logged first":    {[]decision.Set{first, second}, second},
+		"the first is logged last":     {[]decision.Set{second, first}, second},
+		"only the first is logged":     {[]decision.Set{first}, second},
+		"both origins lost their disk": {[]decision.Set{first, second}, decision.Set{}},
+	} {
+		var log keptLog
+		for _, set := range c.logged {
+			new(LogExchange).Write(set, archive.DecisionLog{}, log.record)
+		}
+		var x LogExchange
+		set := c.own.Merge(x.Read(c.own, log.view(), Flags{}, false)...)
+		x.Write(set, log.view(), log.record)
+		if off, _ := log.OffAir(); len(off) != 1 || off[0].To != someTime+20 || !slices.Equal(off, set.OffAir()) {
+			t.Errorf("if %s, the log has %v and the origin %v", name, off, set.OffAir())
+		}
+		if more := x.Read(set, log.view(), Flags{}, false); len(more) > 0 {
+			t.Errorf("if %s, the next reading brings %v", name, more)
 		}
 	}
 }

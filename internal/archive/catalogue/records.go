@@ -109,6 +109,7 @@ type Records struct {
 	hashes      map[hashStart]bool      // of those versions, which spares most files the digest of their path
 	moments     map[string]File         // by momentKey
 	settings    map[string]File         // by key
+	oldBreaks   []Setting               // the records of times off air that others have outranked
 	shared      bool                    // a clone has the same maps, so they must not change
 	last        uint64                  // the highest Seq
 	off         int64                   // how many versions are off the lists
@@ -143,7 +144,7 @@ func (r *Records) Note(e *Entry) {
 			decide(r.moments, momentKey(momentName(f)), f)
 		case settingPrefix:
 			key, _, _ = strings.Cut(key, "/")
-			decide(r.settings, key, f)
+			r.noteSetting(key, f)
 		default:
 			continue
 		}

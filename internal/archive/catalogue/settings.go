@@ -40,6 +40,28 @@ func (s Setting) Decision() (File, error) {
 // finalPrefix begins the key of a setting that the closing has copied. The one with no more to its key comes last, and says that the copy is whole.
 const finalPrefix = "final/"
 
+// noteSetting takes a record under its encoded key.
+func (r *Records) noteSetting(encoded string, f File) {
+	old := r.settings[encoded]
+	if decide(r.settings, encoded, f); r.settings[encoded] == f {
+		f = old
+	}
+	key, value, ok := archived.SettingIn(f.Name)
+	if lost := (Setting{key, value, f.Seq}); ok && lost.Decided().IsTimeOffAir() && !slices.Contains(r.oldBreaks, lost) {
+		r.oldBreaks = append(slices.Clip(r.oldBreaks), lost) // a clone may share the slice
+	}
+}
+
+// OldBreaks returns the records of times off air that others have outranked. The caller must not change them.
+func (r *Records) OldBreaks() []Setting { return r.oldBreaks }
+
+// OldBreaks is that of the catalogue's Records.
+func (c *Catalogue) OldBreaks() []Setting {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.records.OldBreaks()
+}
+
 // Settings returns the record that stands for each key, in no order.
 func (r *Records) Settings() []Setting {
 	standing, _ := r.partSettings()

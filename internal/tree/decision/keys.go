@@ -269,7 +269,7 @@ func (s Set) WithoutKnownEnd(now unit.Instant) Set {
 // KeepingEndOf returns a merged set with a stretch for the end that stood in an earlier one. An origin that had not
 // heard of that end may have replaced it, by ending the broadcast too or by reopening it. The time between was still off air.
 func (s Set) KeepingEndOf(earlier Set, now unit.Instant) Set {
-	s = s.keepingReopeningsOf(earlier)
+	s = s.KeepingReopenings(earlier.all)
 	stood := earlier.OffAir()
 	if len(stood) == 0 || stood[0].To != unit.Never || s.Get(End) == earlier.Get(End) {
 		return s
@@ -287,10 +287,10 @@ func (s Set) KeepingEndOf(earlier Set, now unit.Instant) Set {
 	return s.Merge(boundOf(stood[0])) // or the set may only lack the true stretch so far
 }
 
-// keepingReopeningsOf records a stretch again if the merge has brought a later reopening of the same end, by the same clock.
+// KeepingReopenings records a stretch of the earlier decisions again if the set has a later reopening of the same end, by the same clock.
 // The broadcast was on air from the first.
-func (s Set) keepingReopeningsOf(earlier Set) Set {
-	for _, d := range earlier.all {
+func (s Set) KeepingReopenings(earlier []Decision) Set {
+	for _, d := range earlier {
 		if d.Key.Kind() != offAirKind || s.Get(d.Key) == d {
 			continue
 		}

@@ -1,14 +1,12 @@
 package decision
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
-	"umbra/lab/knownbug"
 )
 
 func TestAnOriginThatMissedAnEndAndItsReopeningLearnsOfBoth(t *testing.T) {
@@ -103,14 +101,4 @@ func TestABreakEndsAtTheFirstOfTwoReopenings(t *testing.T) {
 	if off := sets[1].OffAir(); len(off) != 1 || off[0].From != at(10) || off[0].To != at(20) || !slices.Equal(sets[0].All(), sets[1].All()) {
 		t.Errorf("the origins have %v and %v", sets[0].OffAir(), off)
 	}
-}
-
-func TestTheLogAloneEndsABreakAtTheFirstOfTwoReopenings(t *testing.T) {
-	ended := Set{}.WithEndOn(7, 10, true)
-	off := WholeLog(slices.Concat(ended.WithEndOn(7, 20, false).All(), ended.WithEndOn(7, 40, false).All())).OffAir()
-	var seen error
-	if off[0].To != 20 {
-		seen = fmt.Errorf("the times off air are %v", off)
-	}
-	knownbug.Open(t, "If you reopen at both origins during a split, and the one that reopened first never returns, the break lasts until the second press.", seen)
 }

@@ -106,7 +106,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	seed[0]++ // not the stream that the first role draws from
 	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(tree.Roles)}
 	b.clock.last = now
-	b.late = lateWord{leads: map[uint64]time.Duration{}, assumed: map[uint64]time.Duration{}, startedAt: now, reopenedAt: cfg.Reopening.At}
+	b.late = lateWord{leads: map[uint64]time.Duration{}, assumed: map[uint64]time.Duration{}, startedAt: now, after: lastReopeningStart(now, cfg)}
 	b.cfg.Counter = cmp.Or[Counter](cfg.Counter, noCounter{})
 	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
 		b.relay.Node().Conns.SendPlain(now, to, m)
@@ -152,7 +152,7 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 func (b *Broadcaster) noteSigning() {
 	b.signedRun = b.clock.run
 	if b.cfg.OnClock != nil && b.signedRun != 0 {
-		b.cfg.OnClock(SignedClock{Run: b.signedRun, Lead: b.clock.offset - b.wall.lead, Last: b.reserved})
+		b.cfg.OnClock(SignedClock{Run: b.signedRun, Lead: b.clock.offset - b.wall.lead, Last: b.reserved, After: b.signsAfter(b.signedRun)})
 	}
 }
 

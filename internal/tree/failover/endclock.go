@@ -48,7 +48,7 @@ func (b *Broadcaster) tellOfSavedClocks(now unit.Instant, others uint64) {
 func (b *Broadcaster) awaitClocks(now unit.Instant, set decision.Set, news offair.Stretches) decision.Set {
 	for _, off := range slices.Backward(news) {
 		end := unplacedEnd{Stretch: off}
-		if !b.late.endedByStart(off) {
+		if !b.late.after.ended(off) {
 			end.released = slices.Clone(b.late.released)
 		}
 		if off.Clock != 0 {

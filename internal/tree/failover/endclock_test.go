@@ -112,3 +112,33 @@ func TestARestoredOriginNamesWhatItMadeBeforeItHeardOfTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartSoonAfterAStartThatReopensNamesNothingSinceAsOffAir(t *testing.T) {
+	for name, c := range map[string]struct {
+		reopenedAfter  time.Duration
+		settled, named bool
+	}{"by the first start": {}, "by a flag that is settled": {settled: true}, "later, at the other origin": {reopenedAfter: 2 * time.Second, named: true}} {
+		b := newLoneBackup()
+		ender := endAndRestart(b, 0, 5*time.Second, true)
+		cfg, start := b.cfg, b.now
+		cfg.OnClock = func(c SignedClock) { cfg.SignedClocks = cfg.SignedClocks.With(c) }
+		cfg.SignedClocks, cfg.Restarted, cfg.Reopen, cfg.Reopening.At = ender.cfg.SignedClocks, true, true, start
+		b.Broadcaster = NewBroadcaster(start, cfg, b)
+		b.takeOver(b.now, OriginSilent)
+		b.feed("abcd")
+		signedBy := []uint64{b.clock.run}
+		if cfg.Decisions, cfg.Reopen, cfg.Reserved = b.Decisions(), false, b.reserved; c.settled {
+			cfg.Reopening.At = 0
+		}
+		cfg.Seed[3]++
+		b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+		b.takeOver(b.now, OriginSilent)
+		b.feed("efgh")
+		signedBy = append(signedBy, b.clock.run)
+		b.Learn(b.now, b.Decisions().WithEnd(b.now, false).KeepingEndOf(ender.Decisions(), start.Add(c.reopenedAfter)).All()...)
+		named := slices.ContainsFunc(b.Decisions().Missed(), func(m offair.Missed) bool { return slices.Contains(signedBy, m.Clock) })
+		if len(b.Decisions().OffAir()) != 1 || named != c.named {
+			t.Errorf("if the show was reopened %s, it names %v of %v", name, b.Decisions().Missed(), b.Decisions().OffAir())
+		}
+	}
+}

@@ -20,14 +20,14 @@ type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
 	leads map[uint64]time.Duration
 	// assumed has the same for clocks that the other origin has compared across a restart.
-	assumed    map[uint64]time.Duration
-	released   []release // by this process, the latest last
-	unplaced   []unplacedEnd
-	untoldEnd  unit.Instant // the last end of which the other origin could not be told
-	beforeEnd  uint64       // othersProgress at the last end that was made here
-	unlisted   uint64       // the number after the other origin's last in the catalogue
-	startedAt  unit.Instant // in the machine's time
-	reopenedAt unit.Instant // Reopening.At, as it was at the start
+	assumed   map[uint64]time.Duration
+	released  []release // by this process, the latest last
+	unplaced  []unplacedEnd
+	untoldEnd unit.Instant   // the last end of which the other origin could not be told
+	beforeEnd uint64         // othersProgress at the last end that was made here
+	unlisted  uint64         // the number after the other origin's last in the catalogue
+	startedAt unit.Instant   // in the machine's time
+	after     ReopeningStart // the last before all that this process signs
 }
 
 // release is the last chunk on one clock that viewers were given.
@@ -46,6 +46,8 @@ type SignedClock struct {
 	Run  uint64        `json:"run"`
 	Lead time.Duration `json:"lead_ns"` // over the computer's own clock
 	Last uint64        `json:"last"`    // no chunk of it has a higher number
+	// After came before all that the origin has signed by it.
+	After ReopeningStart `json:"after,omitzero"`
 }
 
 // maxSignedClocks is how many restarts a split may outlast.
@@ -167,7 +169,7 @@ func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.
 	lead, _ := b.lead(off.Clock)
 	for _, earlier := range b.cfg.SignedClocks {
 		dated := b.onClock(off, earlier.Run)
-		if dated.Clock != 0 && earlier.Last != 0 && off.From < b.late.startedAt.Add(lead) {
+		if dated.Clock != 0 && earlier.Last != 0 && off.From < b.late.startedAt.Add(lead) && !earlier.After.ended(off) {
 			report(dated, earlier.Last)
 		}
 	}

@@ -1,6 +1,9 @@
 package failover
 
 import (
+	"cmp"
+	"slices"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/offair"
@@ -41,8 +44,33 @@ func (b *Broadcaster) weighReopening(merged decision.Set, m *wire.Beacon) decisi
 	return heard.WithEnd(max(at, e.at+1), false)
 }
 
-// endedByStart reports whether it was the node's own Reopening that ended a stretch. All that the node has signed
-// then comes after that stretch, however late it hears of the end and whatever the clocks say.
-func (w *lateWord) endedByStart(off offair.Stretch) bool {
-	return w.reopenedAt != 0 && off.To >= w.reopenedAt && off.To <= w.startedAt+1
+// A ReopeningStart is the time from a Reopening to the start of the process that had it. The zero value is none.
+type ReopeningStart struct {
+	From unit.Instant `json:"from"`
+	To   unit.Instant `json:"to"`
+}
+
+// lastReopeningStart returns that of a process which starts now, or else that of an earlier one.
+func lastReopeningStart(now unit.Instant, cfg BroadcasterConfig) (last ReopeningStart) {
+	if cfg.Reopening.At != 0 {
+		return ReopeningStart{cfg.Reopening.At, now + 1}
+	}
+	for _, c := range cfg.SignedClocks {
+		last = cmp.Or(c.After, last)
+	}
+	return last
+}
+
+// ended reports whether it was this start that ended a stretch. All that was signed since then
+// comes after that stretch, however late the node hears of the end and whatever the clocks say.
+func (s ReopeningStart) ended(off offair.Stretch) bool {
+	return s.From != 0 && off.To >= s.From && off.To <= s.To
+}
+
+// signsAfter returns SignedClock.After for a clock that the node signs by.
+func (b *Broadcaster) signsAfter(clock uint64) ReopeningStart {
+	if i := slices.IndexFunc(b.cfg.SignedClocks, func(c SignedClock) bool { return c.Run == clock }); i >= 0 {
+		return b.cfg.SignedClocks[i].After
+	}
+	return b.late.after
 }
