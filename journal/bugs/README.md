@@ -637,6 +637,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took its old secrets through a tunnel, and went on air after an end](old-secrets-from-own-computer.md)
 - [An old copy of a closed archive's origin archived a show that the closed list lacks](show-archived-after-closing.md)
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
+- [After a lost disk, `close` took the silence of cut-off keepers for evidence](lost-disk-trusts-silent-keepers.md)
+- [`close` succeeded while another origin knew none of the keepers](closing-missed-by-another-computer.md)
+- [`authorise` made a station file for a closed archive](station-file-for-a-closed-archive.md)
+- [`service install` put the pass where every user could read it](pass-in-the-unit.md)
+- [A break lasted until the second reopening if the first origin never returned](first-reopening-only-in-the-log.md)
+- [A restart soon after `--reopen` put the show since then in doubt](restart-after-reopen-doubts-the-show.md)
 - [After the first origin was replaced as the manual says, both origins were backups](two-backups.md)
 - [After an upgrade, `close` forgot a sender whose seconds still waited on the origin's disk](upgrade-forgot-waiting-senders.md)
 - [An origin that was off since an earlier end marked the later show as off air](returning-origin-hid-the-show.md)

@@ -8,7 +8,7 @@
 
 **Fix.** If the keepers bring a checkpoint that the disk lacks, and no peer has been on ever since the last one, the origin adds a debt that stands for whoever it has forgotten. Only `--give-up` settles it, or such a peer.
 
-**Tests.** TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk, and TestAKeeperThatStayedOnAnswersForTheDebtsOfALostDisk for the cost.
+**Tests.** TestASenderOfWhichNoKeeperHasHeardKeepsTheArchiveOpenAfterALostDisk. [A later fix](lost-disk-trusts-silent-keepers.md) closes what this one left.
 
 **Cost.** After such a restore the Archive card says "owed", and closing counts one loss of unknown size, even if there was no sender.
 

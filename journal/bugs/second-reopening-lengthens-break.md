@@ -12,5 +12,5 @@
 
 **Cost.** One more decision in that case.
 
-**Still open.** If that origin never returns, the longer record stands, as TestTheLogAloneEndsABreakAtTheFirstOfTwoReopenings shows.
+**What stayed.** If that origin never returned, the longer record stood, until [a later fix](first-reopening-only-in-the-log.md).
 The better fix is to order such records by their length, as bounds are. That was only thought through: a bound from another clock could then beat a measured record, and the record's version also dates the reopening in `aroundMissingEnd`.
