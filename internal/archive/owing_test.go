@@ -385,13 +385,13 @@ func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALos
 	s.origin.wipe()
 	mend()
 	s.origin.start()
+	s.awaitState("safe") // the keepers have stayed on
 	s.wantForgottenAwaited()
 
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 1, Left: 26}, 1)
 	s.origin.vouchDelivered()
 	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 2, State: rpc.Settled})
-	s.awaitState("safe")
 	restartAll(s.origin)
 	s.awaitAdmin(s.origin)
 	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })
