@@ -42,7 +42,7 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 			if err := registrar.MarkRestored(dir); err != nil {
 				return err
 			}
-			return sealOf(dataDir).renew()
+			return sealOf(dataDir).renew(sealCopy)
 		})
 	}
 	if err == nil {

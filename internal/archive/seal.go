@@ -23,6 +23,8 @@ import (
 const (
 	sealFolder = "seal"
 	sealMark   = "mark"
+	// sealCopy is a third file, in a copy that a command has marked as one. Only the origin removes it, once it has started as a copy must.
+	sealCopy = "copy"
 	// sealWait is the most that a revocation, or the origin's exit, waits for the seal.
 	sealWait = time.Second
 )
@@ -39,13 +41,14 @@ func Restored(dataDir string) bool {
 	return made && !whole
 }
 
-// ifRestored calls mark if the folder is Restored, and lets nobody change the seal meanwhile.
+// ifRestored calls mark if the folder is Restored and no command has marked it yet, and lets nobody change the seal meanwhile.
 func ifRestored(dataDir string, mark func() error) error {
 	if !Restored(dataDir) {
 		return nil
 	}
-	return sealOf(dataDir).locked(func() error {
-		if !Restored(dataDir) { // another process was renewing the seal
+	s := sealOf(dataDir)
+	return s.locked(func() error {
+		if _, marked := s.check(sealCopy); marked || !Restored(dataDir) { // another process was renewing the seal
 			return nil
 		}
 		return mark()
@@ -60,7 +63,7 @@ func (s seal) locked(change func() error) error {
 	return change()
 }
 
-var sealFileName = fileNames(sealMark + `|0|\d{15,}`)
+var sealFileName = fileNames(sealMark + `|` + sealCopy + `|0|\d{15,}`)
 
 // files names the seal's own files. Any other in its folder is the owner's.
 func (s seal) files() ([]string, error) {
@@ -68,10 +71,11 @@ func (s seal) files() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !sealFileName.MatchString(name) }), err
 }
 
-func (s seal) check() (made, whole bool) {
+// check calls a seal whole if it has just its two files, and the further ones.
+func (s seal) check(further ...string) (made, whole bool) {
 	names, err := s.files()
 	slices.Sort(names)
-	return err == nil && len(names) > 0, slices.Equal(names, []string{s.stamp(), sealMark})
+	return err == nil && len(names) > 0, slices.Equal(names, slices.Concat([]string{s.stamp()}, further, []string{sealMark}))
 }
 
 func (s seal) stamp() string {
@@ -96,8 +100,12 @@ func (s seal) crack() error {
 }
 
 // renew makes a new mark, so that no earlier copy has the same even if it is restored over this folder.
-func (s seal) renew() error {
-	if err := errors.Join(s.crack(), disk.WriteFile(disk.Dir(s), sealMark, nil)); err != nil {
+func (s seal) renew(further ...string) error {
+	err := s.crack()
+	for _, name := range append(further, sealMark) {
+		err = errors.Join(err, disk.WriteFile(disk.Dir(s), name, nil))
+	}
+	if err != nil {
 		return err
 	}
 	return disk.WriteFile(disk.Dir(s), s.stamp(), nil)
@@ -120,7 +128,7 @@ func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int
 			}
 			o.sealedFor.Store(int64(had))
 			if !whole && r.DiskHasAll() && o.folder.Check() == nil {
-				whole = s.locked(s.renew) == nil
+				whole = s.locked(func() error { return s.renew() }) == nil
 			}
 			if !more {
 				return

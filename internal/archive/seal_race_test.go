@@ -35,3 +35,27 @@ func TestStationsThatAreAuthorisedAtOnceInACopiedFolderAreAllRecorded(t *testing
 		t.Errorf("%d of %d stations are recorded", len(named), stations)
 	}
 }
+
+func TestACopyStaysACopyUntilItsOriginHasStarted(t *testing.T) {
+	s := newSwarm(t, 0)
+	cfg, link := s.origin.cfg, s.link
+	seal, saved := filepath.Join(cfg.Dir, archive.Folder, "seal"), t.TempDir()
+	s.await("the folder is sealed", func() bool { names, _ := os.ReadDir(seal); return len(names) == 2 })
+	s.origin.stop()
+	must(t, os.CopyFS(saved, os.DirFS(seal)))
+	must(t, os.RemoveAll(seal))
+	must(t, os.CopyFS(seal, os.DirFS(saved)))
+	for _, name := range []string{"north", "south"} {
+		_, err := archive.Authorise(cfg.Dir, cfg.Key, link, name)
+		if must(t, err); !archive.Restored(cfg.Dir) {
+			t.Fatalf("once %s is authorised, the copy passes for the original", name)
+		}
+	}
+	s.origin.start()
+	s.await("the origin has made the folder its own", func() bool { return !archive.Restored(cfg.Dir) })
+	s.origin.stop()
+	// Each station that is trusted has a second file.
+	if files, _ := os.ReadDir(filepath.Join(cfg.Dir, archive.Folder, "stations")); len(files) != 4 {
+		t.Errorf("the two stations have the files %v", files)
+	}
+}

@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
 - [A mirror kept a withdrawn file whose correction was named in another case](correction-in-another-case.md)
+- [`authorise` made a restored copy pass for the original](authorise-hides-a-copy.md)
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A sender got no answer for an hour after the broadcast's clock had changed](choices-had-no-clock.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
