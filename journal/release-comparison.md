@@ -146,3 +146,20 @@ In the second, the virtual machine's host withheld 580 to 3,700 core-seconds fro
 | Its violations | 0 / 0 / 1 | 266 / 1 / 0 |
 
 So a crowd that stays short of processor time still collapses. Those violations were not traced. `crowd-lab` on seed 2 had one `lost-to-joiner` in the small picture both here and in the third set, with no overload.
+
+## The fifth release beside the fourth
+
+These runs alternated. None had a violation or lost a chunk.
+
+| | `totality`, 4218356f | `totality`, 2801a211 |
+| --- | --- | --- |
+| The origin's upload, Mbps | 60 | 60 |
+| Lag p50, s | 1.18 / 1.19 / 1.17 | 1.18 / 1.20 / 1.17 |
+| Lag p99, s | 1.38 / 1.40 / 1.37 | 1.39 / 1.41 / 1.37 |
+| Lag p99.9, s | 1.66 / 1.59 / 1.58 | 1.63 / 1.59 / 1.57 |
+| Join p99, s | 1.41 / 1.45 / 1.38 | 1.42 / 1.36 / 1.44 |
+| Mean depth | 3.15 / 3.14 / 3.14 | 3.14 / 3.15 / 3.16 |
+| Best possible depth | 3.00 | 3.00 |
+| Overhead, % | 9.3 / 9.5 / 9.5 | 9.3 / 9.5 / 9.3 |
+| Cores, all viewers | 10.9 / 10.9 / 10.4 | 10.6 / 10.8 / 9.4 |
+| Largest peer, MB | 37.4 / 37.0 / 36.5 | 33.4 / 33.3 / 33.7 |
