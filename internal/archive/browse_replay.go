@@ -86,8 +86,9 @@ func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSourc
 		Unavailable int          `json:"unavailable"`
 		Notes       []chain.Note `json:"notes,omitempty"`
 		NotSeenLive []timeSpan   `json:"not_seen_live,omitempty"`
+		MaybeLive   []timeSpan   `json:"maybe_seen_live,omitempty"`
 		catalogue.CoverageReport
-	}{len(chunks), len(chunks) - len(playable), span.notes, notSeenLive(chunks), span.report})
+	}{len(chunks), len(chunks) - len(playable), span.notes, timesOf(chunks, catalogue.Item.NotSeenLive), timesOf(chunks, func(it catalogue.Item) bool { return it.CaughtUp }), span.report})
 	return nil
 }
 
@@ -97,14 +98,14 @@ type timeSpan struct {
 	To   int64 `json:"to_ms"`
 }
 
-// notSeenLive returns the times for which the show has chunks that viewers were not given.
-func notSeenLive(show []catalogue.Item) (spans []timeSpan) {
+// timesOf returns the times for which the show has chunks of some kind.
+func timesOf(show []catalogue.Item, is func(catalogue.Item) bool) (spans []timeSpan) {
 	for i, it := range show {
-		if !it.Facts.Unseen {
+		if !is(it) {
 			continue
 		}
 		began := time.Unix(0, it.Time)
-		if i == 0 || !show[i-1].Facts.Unseen {
+		if i == 0 || !is(show[i-1]) {
 			spans = append(spans, timeSpan{From: began.UnixMilli()})
 		}
 		spans[len(spans)-1].To = began.Add(time.Second).UnixMilli()

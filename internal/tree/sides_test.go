@@ -2,6 +2,8 @@ package tree_test
 
 import (
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
+	"umbra/lab/knownbug"
 )
 
 func TestChunksOnTheSideOfASplitWithNobodyCountAsUnseen(t *testing.T) {
@@ -86,12 +90,17 @@ type numbersPlayed struct {
 
 func (p *numbersPlayed) Play(c *chunk.Chunk) { p.seqs = append(p.seqs, c.Seq) }
 
+func (w *twins) watchNumbers() *numbersPlayed {
+	v := &numbersPlayed{machine: w.add(hasIPv4, leafUpload)}
+	v.config.Origins = w.link()
+	v.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: v.config}, v), w, v.machine}
+	return v
+}
+
 func TestTheReplayHasWhatTheSmallSideOfASplitSaw(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)
-	lone := &numbersPlayed{machine: w.add(hasIPv4, leafUpload)}
-	lone.config.Origins = w.link()
-	lone.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: lone.config}, lone), w, lone.machine}
+	lone := w.watchNumbers()
 	w.watch(12)
 	w.run(15 * time.Second)
 	w.isolate(lone.machine, w.backup.machine)
@@ -105,12 +114,19 @@ func TestTheReplayHasWhatTheSmallSideOfASplitSaw(t *testing.T) {
 	w.expectAired(lone.seqs)
 }
 
-func (w *twins) expectAired(played []uint64) {
+func (w *twins) leftOutOf(played []uint64) error {
 	_, notes := w.show()
 	for _, n := range notes {
 		if n.Kind == chain.Unaired && slices.ContainsFunc(played, func(seq uint64) bool { return n.From <= seq && seq <= n.To }) {
-			w.t.Errorf("of the chunks %v that one viewer played, some are left out as %v", played, n)
+			return fmt.Errorf("of the chunks %v that one viewer played, some are left out as %v", played, n)
 		}
+	}
+	return nil
+}
+
+func (w *twins) expectAired(played []uint64) {
+	if err := w.leftOutOf(played); err != nil {
+		w.t.Error(err)
 	}
 	if len(played) == 0 {
 		w.t.Error("the viewer played nothing")
@@ -135,4 +151,71 @@ func TestTheReplayHasWhatTheFirstJoinerOnOneSideOfASplitSaw(t *testing.T) {
 	w.parted, w.backup.cutsApart = nil, false
 	w.run(10 * time.Second)
 	w.expectAired(lone.seqs)
+}
+
+// Each origin has its own pictures. They are cut off and restarted in turn, so viewers come to runs that have had nobody for a while.
+func TestTheReplayHasWhatViewersPlayedWhereverTheyWent(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6 * *feedSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w, random := newTwins(t), rand.New(rand.NewPCG(seed, 2))
+			viewers := []*numbersPlayed{w.watchNumbers(), w.watchNumbers(), w.watchNumbers()}
+			w.run(10 * time.Second)
+			w.backup.cutsApart = true
+			for round := range 4 {
+				o := []*twin{w.first, w.backup}[round%2]
+				if w.isolate(o.machine); random.IntN(2) == 0 {
+					w.start(o)
+				}
+				w.run(6*time.Second + time.Duration(random.IntN(80))*100*time.Millisecond)
+			}
+			w.parted = nil
+			w.run(10 * time.Second)
+			for _, v := range viewers {
+				w.expectAired(v.seqs)
+			}
+		})
+	}
+}
+
+func TestChunksThatOnlyViewersOfTheSmallPictureGetCountAsSeen(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	cfg := w.nextStart(w.first)
+	cfg.SmallRate = streamRate / 2
+	both := pictures.NewOrigin(w.now, cfg, signing{w.first.machine, w})
+	w.first.node, w.first.Node, w.backup.Node = both.Full, both, nil
+	small := &screen{machine: w.add(hasIPv4, leafUpload)}
+	small.config.Origins = w.link()
+	viewer := pictures.NewViewer(w.now, pictures.ViewerConfig{ViewerConfig: tree.ViewerConfig{Config: small.config}, Small: small}, small.machine)
+	viewer.SaveData(w.now, true)
+	small.Node = viewer
+	for shrunk := 0; shrunk < 20; {
+		for w.run(200 * time.Millisecond); shrunk < len(w.archive); shrunk++ {
+			both.AddSmall(w.archive[shrunk].Header, w.archive[shrunk].Bytes())
+		}
+	}
+	if last := w.archive[len(w.archive)-1]; last.Flags&chunk.Unseen != 0 {
+		t.Error("the chunks are marked as unseen")
+	}
+}
+
+func TestTheReplayHasWhatViewersFetchedJustBeforeTheirOriginDied(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewer := w.watchNumbers()
+	w.run(10 * time.Second)
+	w.backup.cutsApart = true
+	w.isolate(w.first.machine)
+	w.run(10 * time.Second)
+	w.start(w.first)
+	w.run(10 * time.Second)
+	w.isolate(w.backup.machine)
+	for played := len(viewer.seqs); len(viewer.seqs) == played && w.now.Sub(1e18) < time.Minute; {
+		w.run(100 * time.Millisecond)
+	}
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	knownbug.Open(t, "If an origin that had no viewers fails within about a second of getting some, the replay can have the other origin's pictures in place of those that they fetched from it.", w.leftOutOf(viewer.seqs))
 }

@@ -276,6 +276,7 @@ interface ArchivedShow extends Coverage {
   unavailable: number;
   notes?: { kind: string; from: number; to: number }[];
   not_seen_live?: { from_ms: number; to_ms: number }[];
+  maybe_seen_live?: { from_ms: number; to_ms: number }[];
 }
 
 interface Listing extends Coverage {

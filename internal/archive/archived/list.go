@@ -204,6 +204,9 @@ func (s *Survey) Show(read chain.Reader) []Row {
 		row.At.Pictures, row.At.Unseen, row.Break = all[count/2].At.Pictures, 2*unseen > count, 2*broke > count
 		joined, all = append(joined, row), all[count:]
 	}
+	for i, caught := range chain.CaughtUp(joined) {
+		joined[i].At.CaughtUp = caught
+	}
 	show, _ := chain.ShowWith(joined, read)
 	return show
 }

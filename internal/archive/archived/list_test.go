@@ -59,6 +59,7 @@ func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	whole := rowsOf(7, 1, 2, 3, 4, 5, 6, 9)
 	lies := rowsOf(7, 1, 2, 3, 4)
 	whole[2].Break, lies[0].Break = true, true
+	whole[1].At.CaughtUp, whole[3].At.CaughtUp, whole[5].At.CaughtUp = true, true, true // no list has that, and the reader finds it
 	lies[1].At.Time += 500e6
 	lies[2].At.Keyframe, lies[2].Available = false, false
 	lies[0].At.Unseen, lies[3].At.Unseen, lies[3].At.Print = true, false, 77
@@ -118,7 +119,9 @@ func TestTheShowIsShortUntilItHasAllThatAnyCheckpointNames(t *testing.T) {
 
 func TestTheListsOfTwoOriginsMakeOneShow(t *testing.T) {
 	s := surveyOf(t, listOf(originKey, 3, 3, rowsOf(8, 1, 2, 3)), listOf(originKey, 3, 3, rowsOf(7, 2, 3, 4, 5)))
-	if got, want := s.Show(nil), slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5)); !slices.Equal(got, want) {
+	want := slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5))
+	want[1].At.CaughtUp = true
+	if got := s.Show(nil); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

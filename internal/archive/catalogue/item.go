@@ -52,6 +52,8 @@ type Item struct {
 	Standing     Standing // set by MarkVersions
 	// ReplacedAt, which a Page and DateReplaced set, dates a name that has had several versions.
 	ReplacedAt int64
+	// CaughtUp is chain.Place.CaughtUp.
+	CaughtUp bool
 
 	corrected int64 // by how much Time differs from the signed one
 }
@@ -84,6 +86,9 @@ func (it Item) FileDate() int64 { return cmp.Or(it.ReplacedAt, it.Time) }
 // IsChunk reports whether the item is a second of the show, and not a telescope's file.
 func (it Item) IsChunk() bool { return it.Entry.Telescope == Stream }
 
+// NotSeenLive reports whether the item is a chunk that no viewer can have played.
+func (it Item) NotSeenLive() bool { return it.Facts.Unseen && !it.CaughtUp }
+
 // Listing is an item in JSON.
 type Listing struct {
 	Item         string    `json:"item"`
@@ -100,7 +105,7 @@ type Listing struct {
 
 // Listing describes the item.
 func (it Item) Listing() Listing {
-	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil, it.Standing, it.OrderUnknown, it.Facts.Unseen}
+	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil, it.Standing, it.OrderUnknown, it.NotSeenLive()}
 	if it.Entry.Telescope == Stream {
 		l.Seq = &it.Seq
 	}

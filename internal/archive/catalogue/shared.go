@@ -25,6 +25,6 @@ const (
 func (it Item) Place() archived.Place {
 	p := archived.PlaceOf(it.Name, it.Seq, it.Time-it.corrected)
 	p.Keyframe, p.Unseen, p.Pictures, p.Link = it.Facts.Start.Playable(), it.Facts.Unseen, it.Facts.Pictures, it.Facts.Link
-	p.Break = it.Facts.Start == Break
+	p.Break, p.CaughtUp = it.Facts.Start == Break, it.CaughtUp
 	return p
 }

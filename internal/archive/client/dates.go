@@ -34,6 +34,13 @@ func chunksAmong(items []catalogue.Item) []catalogue.Item {
 	return chunks
 }
 
+// markCaughtUp comes before the span is picked, since the chunks after it may show that viewers played its last ones.
+func markCaughtUp(chunks []catalogue.Item) {
+	for i, caught := range chain.CaughtUp(chunks) {
+		chunks[i].CaughtUp = caught
+	}
+}
+
 // correctDates applies those corrections to the chunks among items that are in order. It returns the dates that remain unsure.
 // settings is as decision.Set.ClockSettings gives it.
 func correctDates(items []catalogue.Item, settings map[uint64]time.Duration) (unsure UnsureDates) {

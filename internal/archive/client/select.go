@@ -69,6 +69,7 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	all, s.Withdrawn = catalogue.Order(all), catalogue.Order(s.Withdrawn)
 	catalogue.MarkVersions(all)
 	s.UnsureDates = correctDates(all, s.Records.ClockSettings())
+	markCaughtUp(chunksAmong(all))
 	if len(filter.Wanted) == 0 {
 		decided, reports := s.Records.OffAir()
 		all, s.Doubts = withoutOffAir(all, decided, reports)

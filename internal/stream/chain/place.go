@@ -13,6 +13,8 @@ type Place struct {
 	Run string // chunk.Header.Run, in hexadecimal
 	// Keyframe says that a player can start here, and Unseen that the chunk has chunk.Unseen.
 	Keyframe, Unseen bool
+	// CaughtUp is not signed. It is what the function of that name has found in a list of the whole show, for those who go on with a part of it.
+	CaughtUp bool
 	// Break says that its pictures do not continue those of the chunk before.
 	Break bool
 	media.Pictures

@@ -66,28 +66,9 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 			r.after = runs[n-1].last().Seq
 		}
 		r.date()
-		r.noteCaughtUp()
 		runs, seconds = append(runs, r), seconds[count:]
 	}
 	return runs
-}
-
-// caughtUpWithin is how far back viewers fetch what they have missed, and the second until the next chunk shows that they are back.
-const caughtUpWithin = 7500 * time.Millisecond
-
-// noteCaughtUp takes for seen the last chunks before a run's viewers were heard again. Those were marked before anybody could know that.
-func (r *run) noteCaughtUp() {
-	seen := -1
-	for i := range r.seconds {
-		back := &r.seconds[i]
-		if back.Unseen {
-			continue
-		}
-		for j := i - 1; seen >= 0 && j > seen && back.Time.Sub(r.seconds[j].Time) <= caughtUpWithin; j-- {
-			r.seconds[j].Unseen = false
-		}
-		seen = i
-	}
 }
 
 // keepTogether moves each run up to the one that it continues, past those that have nothing to do with it. A clock that was set back may have numbered them between the two.

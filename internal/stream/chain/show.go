@@ -146,7 +146,9 @@ func (m *merger) withUniqueNumbers(places []Place) []second {
 	seconds := make([]second, 0, len(places))
 	var last Place
 	var record Record
+	caught := caughtUp(places)
 	for i, p := range places {
+		p.Unseen = p.Unseen && !p.CaughtUp && !caught[i]
 		if i > 0 && p.Seq <= last.Seq+1 && !p.Follows(last) {
 			m.notes.add(Rivals, p.Seq)
 			continue

@@ -23,7 +23,7 @@ type Flags uint8
 const (
 	// Keyframe marks a chunk at which a player can start.
 	Keyframe Flags = 1 << iota
-	// Unseen marks a chunk that no viewer was given, or only keepers on one side of a split.
+	// Unseen marks a chunk for which its origin knew of no viewer when it began. See chain.CaughtUp.
 	Unseen
 )
 

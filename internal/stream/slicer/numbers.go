@@ -58,6 +58,8 @@ type numbers struct {
 	// first is the lowest number of the present epoch.
 	first uint64
 	after uint64 // chain.Record.After
+	// firstToShow says that the epoch goes on from another, and has yet to give viewers a chunk.
+	firstToShow bool
 
 	reserve func(uint64)
 	random  *rand.Rand
@@ -98,7 +100,7 @@ func (n *numbers) succeed(floor uint32, s *Succession) {
 	}
 	n.knowOf(s.Epoch)
 	n.begin(n.epochAbove(max(floor, s.Epoch)), place)
-	n.after = cmp.Or(s.after, n.after)
+	n.after, n.firstToShow = cmp.Or(s.after, n.after), true
 }
 
 // knowOf notes that the next epoch comes after this one. No chunk has place zero, so that claims to continue none.

@@ -140,6 +140,7 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 	s.noticeStall(now)
 	s.AbortChunk()
 	skipped, started := s.backlog.skips(now, st, now.Sub(s.beganAt)), s.started(now)
+	st.Unseen = st.Unseen && !s.numbers.firstToShow // readers take a takeover's unseen chunks before that one for the archive's alone
 	s.noteStart(now, st)
 	lost := s.airtime.lost
 	switch keep, waits := s.admit(now, st); {
@@ -277,7 +278,7 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 func (s *Slicer) release(now unit.Instant) {
 	whole := s.SignChunk()
 	s.sign(now, whole)
-	s.open = nil
+	s.open, s.numbers.firstToShow = nil, false
 	s.numbers.next()
 	s.cfg.OnChunk(whole)
 }

@@ -1,6 +1,8 @@
 package downstream
 
 import (
+	"cmp"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
 )
@@ -24,6 +26,16 @@ func (d *Downstream) Unpair() {
 // Feeds reports whether the node or its twin has children.
 func (d *Downstream) Feeds() bool {
 	return d.Children.Len() > 0 || d.twin != nil && d.twin.Children.Len() > 0
+}
+
+// HeardAt returns when a child of the node or of its twin was last heard. It is zero if they have none.
+func (d *Downstream) HeardAt() (last unit.Instant) {
+	for _, picture := range [...]*Downstream{d, cmp.Or(d.twin, d)} {
+		for _, ch := range picture.Children.list {
+			last = max(last, ch.link.HeardAt)
+		}
+	}
+	return last
 }
 
 // tellUplink says how badly the uplink is needed, and lets a figure that was cut grow back. The full node speaks for both.

@@ -7,7 +7,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
-	"umbra/internal/tree/downstream"
 	"umbra/internal/tuning"
 )
 
@@ -157,10 +156,10 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	f.node.archiveMissed(now)
 }
 
-// watched reports whether anybody gets what this node signs. Just after a takeover, viewers are still on their way.
+// watched reports whether anybody gets what this node signs, in either picture. Just after a takeover, viewers are still on their way.
 func (f *Feed) watched(now unit.Instant) bool {
-	return f.node.takeovers > 0 && now.Sub(f.node.evidence.since) < watchedFor ||
-		slices.ContainsFunc(f.node.relay.Down().Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
+	heard := f.node.relay.Down().HeardAt()
+	return f.node.takeovers > 0 && now.Sub(f.node.evidence.since) < watchedFor || heard != 0 && now.Sub(heard) < watchedFor
 }
 
 // partedFromAudience reports whether all the people are on the other origin's side of a split, or have left.

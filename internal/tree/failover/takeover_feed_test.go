@@ -255,3 +255,13 @@ func TestALaterFeedsChunksComeOnAirWhenTheOthersDo(t *testing.T) {
 		t.Errorf("it signed %q", b.signed)
 	}
 }
+
+// Readers take the unseen chunks before it for copies that went only to the archive.
+func TestTheFirstChunkThatATakeoverShowsIsNotMarkedAsUnseen(t *testing.T) {
+	b := newLoneBackup()
+	b.takeOver(b.now, OriginSilent)
+	b.evidence.since = b.now.Add(-2 * watchedFor) // its source was paused for so long
+	if b.feed("abc"); b.chunks[0].Flags&chunk.Unseen != 0 || b.chunks[1].Flags&chunk.Unseen == 0 {
+		t.Errorf("the first has the flags %b, and the next %b", b.chunks[0].Flags, b.chunks[1].Flags)
+	}
+}

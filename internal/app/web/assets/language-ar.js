@@ -232,6 +232,7 @@ export const sentences = {
   "No computer that keeps the show answers.": "لا يردّ أي حاسوب يحفظ العرض.",
   "Nothing of the show has been archived.": "لم يُؤرشف شيء من العرض.",
   "Shown live at {} UTC": "عُرض مباشرةً في \u2066{} UTC\u2069",
+  "Recorded at {} UTC": "سُجِّل في \u2066{} UTC\u2069",
   "Recorded at {} UTC, not seen live": "سُجِّل في \u2066{} UTC\u2069، ولم يُعرض مباشرةً",
   "Too few keepers answer to tell whether the show has more than this.": "عدد الحافظين الذين يردّون لا يكفي لمعرفة ما إذا كان في العرض أكثر من هذا.",
   "This page keeps asking.": "تواصل هذه الصفحة السؤال.",

@@ -229,6 +229,7 @@ export const sentences = {
   "No computer that keeps the show answers.": "No responde ningún equipo de los que guardan la emisión.",
   "Nothing of the show has been archived.": "No se ha archivado nada de la emisión.",
   "Shown live at {} UTC": "Emitido en directo el {} UTC",
+  "Recorded at {} UTC": "Grabado el {} UTC",
   "Recorded at {} UTC, not seen live": "Grabado el {} UTC, no se vio en directo",
   "Too few keepers answer to tell whether the show has more than this.": "Responden demasiado pocos equipos para saber si la grabación tiene más que esto.",
   "This page keeps asking.": "Esta página sigue preguntando.",

@@ -229,6 +229,7 @@ export const sentences = {
   "No computer that keeps the show answers.": "Aucun ordinateur qui garde l’émission ne répond.",
   "Nothing of the show has been archived.": "Rien de l’émission n’a été archivé.",
   "Shown live at {} UTC": "Diffusé en direct le {} UTC",
+  "Recorded at {} UTC": "Enregistré le {} UTC",
   "Recorded at {} UTC, not seen live": "Enregistré le {} UTC, non diffusé en direct",
   "Too few keepers answer to tell whether the show has more than this.": "Trop peu de gardiens répondent pour savoir si l’émission est plus longue.",
   "This page keeps asking.": "Cette page continue de demander.",

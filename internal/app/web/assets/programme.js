@@ -70,9 +70,10 @@ export function momentKey(name) {
   return key.replace(/^c([1-4])$/, (_, n) => `${["first", "second", "third", "fourth"][n - 1]} contact`);
 }
 
-/** Says when a replay's picture was taken. @param {number} timeMs NaN if there is none @param {boolean} wasLive */
+/** Says when a replay's picture was taken. @param {number} timeMs NaN if there is none @param {boolean | null} wasLive null if nobody knows */
 export function showClock(timeMs, wasLive) {
   if (!timeMs) write({ clock: "" });
+  else if (wasLive === null) write({ clock: `Recorded at ${utc(timeMs)} UTC` });
   else write({ clock: wasLive ? `Shown live at ${utc(timeMs)} UTC` : `Recorded at ${utc(timeMs)} UTC, not seen live` });
 }
 

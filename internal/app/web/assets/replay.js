@@ -84,6 +84,8 @@ const skipped = [];
 let leftOut = 0;
 /** The stretches that reached the archive without having been on air. @type {{from_ms: number, to_ms: number}[]} */
 let notSeenLive = [];
+/** Those that viewers may or may not have played. @type {{from_ms: number, to_ms: number}[]} */
+let maybeSeenLive = [];
 /** Whether the replay could not start, and is to start by itself once keepers give some of the show. */
 let awaitsKeepers = false;
 /** When the video last had something to play, by performance.now. */
@@ -203,11 +205,11 @@ async function play() {
   cover("Asking the keepers…", false);
   const url = playlistAddress();
   try {
-    const { chunks, unavailable, current, notes = [], not_seen_live = [] } = await askForShow();
+    const { chunks, unavailable, current, notes = [], not_seen_live = [], maybe_seen_live = [] } = await askForShow();
     const undecodable = notes.filter(({ kind }) => kind === "no-keyframe").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
     const unsure = notes.filter(({ kind }) => kind === "maybe-off-air" || kind === "maybe-on-air").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
     say("air-unknown", unsure ? `For ${plural(unsure, "second")} of the recording, nobody knows whether the show was on air. The replay may play too much there, or too little.` : "", "degraded");
-    notSeenLive = not_seen_live;
+    [notSeenLive, maybeSeenLive] = [not_seen_live, maybe_seen_live];
     if (!chunks && !unavailable) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     leftOut = unavailable;
@@ -342,7 +344,8 @@ function recover() {
 
 setInterval(() => {
   const time = picture.sourceTimeMs;
-  showClock(time, !notSeenLive.some(({ from_ms, to_ms }) => from_ms <= time && time < to_ms));
+  const isNow = (/** @type {{from_ms: number, to_ms: number}} */ { from_ms, to_ms }) => from_ms <= time && time < to_ms;
+  showClock(time, maybeSeenLive.some(isNow) ? null : !notSeenLive.some(isNow));
   if (!running || video.paused || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) fedAtMs = performance.now();
   if (!isAtEnd()) write({ "replay-end": performance.now() - fedAtMs > STALLED_MS ? "The replay is waiting for the keepers." : "" });
   if (!running) return;

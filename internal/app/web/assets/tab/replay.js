@@ -95,7 +95,10 @@ export class Replay extends Screen {
     find("chapters", HTMLElement).addEventListener("click", ({ target }) => {
       if (target instanceof HTMLAnchorElement && target.href === location.href) this.#goToMarker();
     });
-    setInterval(() => showClock(this.sourceTimeMs, !chunkAt(this.#show, this.sourceTimeMs)?.unseen), LOOK_EVERY_MS);
+    setInterval(() => {
+      const { wasLive = true } = chunkAt(this.#show, this.sourceTimeMs) ?? {};
+      showClock(this.sourceTimeMs, wasLive);
+    }, LOOK_EVERY_MS);
     survey(this.#keepers, this.#node, (show) => {
       if (!this.#show?.chunks.length) this.#unanswered = !show;
       this.#better = show ?? this.#better;
