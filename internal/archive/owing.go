@@ -4,15 +4,16 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/sent"
 )
 
 // underWaySeconds is how far a sender may be ahead of the archive in a show without faults. It keeps each second until it has the verdict.
 const underWaySeconds = 10
 
 // HearSender is that of registrar.Registrar. It does nothing until the archive is open, and a sender soon says the same again.
-func (o *Origin) HearSender(word rpc.Debt, takenUp ...uint64) {
+func (o *Origin) HearSender(word rpc.Debt, parts ...sent.Part) {
 	if r := o.registrar.Load(); r != nil {
-		r.HearSender(word, takenUp...)
+		r.HearSender(word, parts...)
 	}
 }
 

@@ -54,7 +54,7 @@ func TestASenderThatFellSilentKeepsTheArchiveOpenAcrossARestart(t *testing.T) {
 	s.await("it is closed without that sender", func() bool { return s.origin.close(archive.Curation{GiveUp: true}) == nil })
 	restartAll(s.origin)
 	s.awaitAdmin(s.origin)
-	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Left: 9}, 1)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Left: 9}, sent.Part{Tape: 1, Until: unit.Never})
 	if status := s.origin.origin.Status().Origin; status.LossesUnknown != 1 {
 		t.Errorf("the console has %+v", status)
 	}
@@ -72,7 +72,7 @@ func TestOnlyASenderThatHasAnEarlierRunsSecondsAnswersForThem(t *testing.T) {
 	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
 	hear(rpc.Debt{Telescope: "east", Run: 4, Folder: 10, State: rpc.Settled})
 	s.origin.wantOwed(archive.Curation{}, "7 s of the show")
-	hear(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, State: rpc.OffAir}, 2)
+	hear(rpc.Debt{Telescope: "east", Run: 5, Folder: 40, State: rpc.OffAir}, sent.Part{Tape: 2, Card: 20, Until: unit.Never})
 	restartAll(s.origin)
 	s.origin.origin.NoteEnd(1)
 	s.origin.wantOwed(archive.Curation{}, "has not said that it is done")

@@ -8,8 +8,8 @@
 
 **Fix.** The move deletes that id first. The run then takes the card's, and connects again to tell the origins. A run whose recording may be on two drives names no folder.
 
-**Tests.** TestTheRecordingMovesOntoACardThatIsMountedLateAndNeverBack and TestARunThatHasHadTwoCardsIsAnsweredForByNeither
+**Test.** TestTheRecordingMovesOntoACardThatIsMountedLateAndNeverBack
 
 **Cost.** The move costs a drop of under a second. If the origins never hear of the move, and the run is killed with nothing left, `close` needs `--give-up`.
 
-**What stays unknown.** An origin keeps one debt for each run. If cards are swapped during a run, a later run that delivers either card's seconds settles it.
+A later fix gave [each card a debt of its own](one-card-settled-two.md).

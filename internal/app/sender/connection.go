@@ -3,7 +3,6 @@ package sender
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -98,12 +97,15 @@ func (c *connection) leave() {
 }
 
 func (c *connection) ping() (err error) {
-	for ; err == nil; wait.For(c.ctx, pingEvery) {
-		if c.folder.id.Load() != c.folderID {
-			return errors.New("the recording has moved to another drive, which the next Hello will name")
-		}
+	for named := 0; err == nil; wait.For(c.ctx, pingEvery) {
+		at := c.now() // before the figures, so that a word on a card is older than the sender's leaving it
 		held := c.spool.Status()
-		err = uplink.Write(c.control, uplink.Ping{At: c.now(), Backlog: backlogOf(held), Undecided: held.MayOweMore(), Leaving: c.leaving.Load()})
+		if named >= len(held.Parts) {
+			named = 0
+		}
+		parts := held.Parts[named:min(named+uplink.MaxParts, len(held.Parts))]
+		named += len(parts)
+		err = uplink.Write(c.control, uplink.Ping{At: at, Backlog: backlogOf(held), Undecided: held.MayOweMore(), Leaving: c.leaving.Load(), Card: held.Card, Parts: parts})
 	}
 	return err
 }

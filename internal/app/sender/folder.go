@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/leftovers"
@@ -22,8 +21,6 @@ import (
 type folder struct {
 	path  string
 	drive *drive.Folder
-	// id is that of the folder which has all of this run's recording. It is zero once that may be in two.
-	id atomic.Uint64
 
 	mu         sync.Mutex
 	number     int    // rises each time that the folder is opened
@@ -36,11 +33,7 @@ type folder struct {
 
 func openFolder(path string) (*folder, error) {
 	f := &folder{path: path, drive: drive.Follow(path)}
-	err := f.open()
-	if err == nil {
-		f.id.Store(loadFolderID(disk.Dir(path)))
-	}
-	return f, err
+	return f, f.open()
 }
 
 // open makes the folder if need be, and locks it. The caller holds mu.
@@ -87,6 +80,9 @@ func (f *folder) files() disk.FS {
 	})
 }
 
+// id is spool.Config.Card.
+func (f *folder) id() uint64 { return loadFolderID(f.files()) }
+
 // leftFree is the room that unwanted seconds leave for others, such as a camera's own files. It is at most a twentieth of a small drive.
 const leftFree = 2e9
 
@@ -110,9 +106,6 @@ func (f *folder) check() (int, error) {
 		f.release()
 		if err = f.drive.Check(); err == nil {
 			err = f.open()
-		}
-		if err == nil && loadFolderID(disk.Dir(f.path)) != f.id.Load() {
-			f.id.Store(0)
 		}
 	}
 	return f.number, err
@@ -138,11 +131,9 @@ func (f *folder) moveUp() error {
 		f.lock, f.root, f.seen = below.lock, below.root, below.seen
 		return err
 	}
-	if whole := f.id.Swap(0) != 0; below.root != nil {
+	if below.root != nil {
 		below.root.Remove(folderIDFile) // or a start without the drive would answer for this run
-		if err := moveTree(below.root, disk.Dir(f.path), spool.Folder); whole && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-			f.id.Store(loadFolderID(disk.Dir(f.path)))
-		}
+		moveTree(below.root, disk.Dir(f.path), spool.Folder)
 		moveTree(below.root, disk.Dir(f.path), spool.LeftOutFolder)
 		moveTree(below.root, disk.Dir(f.path), leftovers.Name)
 	}

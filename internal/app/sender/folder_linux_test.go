@@ -31,7 +31,7 @@ func TestTheRecordingMovesOntoACardThatIsMountedLateAndNeverBack(t *testing.T) {
 	f.mountPoint = "/" // the temporary folder may be a drive of its own
 	const name = spool.Folder + "/second"
 	must(f.files().Mkdir(spool.Folder), disk.WriteFile(f.files(), name, []byte("video")))
-	before := f.id.Load()
+	before := f.id()
 
 	for range 2 {
 		leadTo(card)
@@ -43,25 +43,11 @@ func TestTheRecordingMovesOntoACardThatIsMountedLateAndNeverBack(t *testing.T) {
 			t.Errorf("without the card, a write gives %v", err)
 		}
 	}
-	if now := f.id.Load(); now == 0 || now != loadFolderID(disk.Dir(card)) {
+	leadTo(card)
+	if now := f.id(); now == 0 || now != loadFolderID(disk.Dir(card)) {
 		t.Error("a start with the card would not answer for this run")
 	}
 	if loadFolderID(disk.Dir(below)) == before {
 		t.Error("a start without the card would answer for this run")
-	}
-}
-
-func TestARunThatHasHadTwoCardsIsAnsweredForByNeither(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "data")
-	f, err := openFolder(path)
-	if err != nil || f.id.Load() == 0 {
-		t.Fatal("it has no id: ", err)
-	}
-	defer f.close()
-	if err := errors.Join(os.Rename(path, path+".old"), os.Mkdir(path, 0o700)); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := f.check(); err != nil || f.id.Load() != 0 {
-		t.Errorf("it has the id %x: %v", f.id.Load(), err)
 	}
 }

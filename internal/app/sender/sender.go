@@ -88,7 +88,6 @@ type sender struct {
 	// leftovers has what fits into no second.
 	leftovers *leftovers.Folder
 	origins   origins
-	folder    *folder
 	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
 	unrecorded time.Duration
 }
@@ -103,10 +102,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer dir.close()
-	s := &sender{cfg: cfg, folder: dir, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
+	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
 	s.started = s.now()
 	s.spool, err = spool.Open(spool.Config{
-		FS: dir.files(), Folder: dir.check, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
+		FS: dir.files(), Folder: dir.check, Card: dir.id, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
 		Broadcast: cfg.Link.ID(), Given: uplink.Fingerprint(cfg.Link.ID(), cfg.Key), Accepted: cfg.Accepted,
 	})
 	if err != nil {

@@ -27,7 +27,6 @@ const (
 
 // strand is one QUIC connection that an origin has let in. Only a connection's first strand carries its pings, and the origin's answers.
 type strand struct {
-	folderID               uint64 // as its Hello gave it
 	quic                   *quic.Conn
 	control, live, archive *quic.Stream
 	welcome                uplink.Welcome
@@ -42,8 +41,7 @@ func (s *sender) openStrand(ctx context.Context, port *socket.Socket, to netip.A
 	st := &strand{quic: conn}
 	keep := context.AfterFunc(ctx, st.hangUp)
 	asked := s.now()
-	st.folderID = s.folder.id.Load()
-	err = st.greet(uplink.Hello{Version: uplink.Version, Tape: s.spool.Tape(), Joins: joins, Folder: st.folderID}, s.cfg.Key)
+	err = st.greet(uplink.Hello{Version: uplink.Version, Tape: s.spool.Tape(), Joins: joins}, s.cfg.Key)
 	keep()
 	if err != nil {
 		st.hangUp()

@@ -12,7 +12,9 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
+	"umbra/internal/stream/sent"
 )
 
 // The file is debtsMagic, then a list of rpc.Debt in CBOR.
@@ -45,22 +47,45 @@ type debt struct {
 
 func isOpen(d rpc.Debt) bool { return d.State < rpc.GivenUp }
 
-func sameRun(a, b rpc.Debt) bool { return sameSource(a, b) && a.Run == b.Run }
+// sameRun reports whether two words are on one debt. A sender's run has one for each card that it has used.
+func sameRun(a, b rpc.Debt) bool {
+	return sameSource(a, b) && a.Run == b.Run && (a.Station || a.Folder == b.Folder)
+}
 
 func sameSource(a, b rpc.Debt) bool { return a.Station == b.Station && a.Telescope == b.Telescope }
 
-// hear takes a word from the run itself. That run answers for the earlier ones on its folder, and for those in takenUp.
-func (d *debts) hear(now time.Duration, word rpc.Debt, takenUp ...uint64) {
+// hear takes a word from the run itself. That run answers for the earlier ones on its folder, and for the parts that it holds.
+func (d *debts) hear(now time.Duration, word rpc.Debt, parts ...sent.Part) {
 	unasked := unaskedSender(chain.TelescopeSum(word.Telescope))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, old := range d.list {
-		takesUp := sameSource(old.Debt, word) && old.Run != word.Run && (word.Folder != 0 && old.Folder == word.Folder || slices.Contains(takenUp, old.Run))
+		takesUp := sameSource(old.Debt, word) && old.Run != word.Run && word.Folder != 0 && old.Folder == word.Folder
 		if takesUp || !word.Station && sameRun(old.Debt, unasked) {
 			d.list[i].State = rpc.Settled
 		}
 	}
+	for _, p := range parts {
+		d.hearOf(p, word.Telescope)
+	}
 	d.put(debt{word, now})
+}
+
+// hearOf takes what a telescope's sender says of another debt than its present one. It needs the lock.
+func (d *debts) hearOf(p sent.Part, telescope string) {
+	if p.Elsewhere {
+		d.put(debt{rpc.Debt{Telescope: telescope, Run: p.Tape, Folder: p.Card, Serial: int64(p.Until), State: rpc.Stopped}, never})
+		return
+	}
+	for i, old := range d.list {
+		// A recording can be accepted for another telescope. Anybody can know its tape, but only its holder knows its card.
+		mayAnswer := !old.Station && (old.Telescope == telescope || p.Card != 0)
+		if mayAnswer && old.Run == p.Tape && old.Folder == p.Card && old.Serial <= int64(p.Until) {
+			if d.list[i].State = rpc.Settled; p.Until != unit.Never {
+				d.list[i].Serial = int64(p.Until) // a word from before then may still be on its way
+			}
+		}
+	}
 }
 
 // merge takes the words that the other origin has heard.

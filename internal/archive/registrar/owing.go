@@ -10,6 +10,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/sent"
 )
 
 // Senders, stations and the other origin can each hold something that belongs in the archive. Each counts as owing
@@ -58,10 +59,10 @@ func (d Debtor) String() string {
 	return who + " does not answer, and has not said that it is done"
 }
 
-// HearSender takes a sender's word on what it owes. takenUp are the earlier runs whose seconds it has. It never blocks.
-func (r *Registrar) HearSender(word rpc.Debt, takenUp ...uint64) {
+// HearSender takes a sender's word on what it owes, and on the other debts that it can speak for. It never blocks.
+func (r *Registrar) HearSender(word rpc.Debt, parts ...sent.Part) {
 	if !r.Closed() { // otherwise a sender that returns would hide that it was given up
-		r.debts.hear(r.Now(), word, takenUp...)
+		r.debts.hear(r.Now(), word, parts...)
 	}
 }
 

@@ -4,7 +4,11 @@
 // such second, or the start of one, and carries its ID. So chunks with one ID are twins, and the longest has all the others' pictures.
 package sent
 
-import "time"
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+)
 
 // ID names one second at both origins, for good. The zero ID is that of a chunk from no sender.
 type ID struct {
@@ -93,4 +97,15 @@ type Archive interface {
 	Fates([]Second) []Fate
 	// AddLate takes the chunk of a second that was Wanted, with the sender's timestamps. Adding one twice does no harm.
 	AddLate(s Second, chunk []byte) error
+}
+
+// A Part is what one run of a sender has recorded into one data folder, up to some time on its tape's clock.
+type Part struct {
+	_    struct{} `cbor:",toarray"`
+	Tape uint64
+	// Card is that folder's id, or zero if it has none.
+	Card  uint64
+	Until unit.Instant
+	// Elsewhere says that seconds are still owed there. Otherwise the sender that names the part has all that is left of it.
+	Elsewhere bool
 }

@@ -28,7 +28,6 @@ type connection struct {
 	conn          *quic.Conn // its first strand
 	pass          ingest.Pass
 	feed          *feed
-	folder        uint64 // as in uplink.Hello
 	account       account
 	began         time.Time
 	live, archive *uplink.Gatherer

@@ -1,7 +1,6 @@
 package receiver
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 
 // Debts remembers what senders owe. The methods are those of archive.Origin.
 type Debts interface {
-	HearSender(word rpc.Debt, takenUp ...uint64)
+	HearSender(word rpc.Debt, parts ...sent.Part)
 	LastEnd() unit.Instant
 }
 
@@ -27,7 +26,6 @@ type account struct {
 	endedAt time.Time    // when this connection first saw that the show has ended, or zero while it is on air
 	offAir  bool         // the sender has nothing left from before that
 	guessed bool         // the word on its last ping was a guess
-	takenUp []uint64     // the tapes that it has asked about since its last ping
 }
 
 // noteEnd forgets what held for an earlier end. The show may have been reopened and ended again between two pings.
@@ -46,9 +44,6 @@ func (a *account) noteAsked(seconds []sent.Second) {
 	a.offAir = !a.endedAt.IsZero()
 	for _, s := range seconds {
 		a.offAir = a.offAir && beganOffAir(s, a.endedAt)
-		if !slices.Contains(a.takenUp, s.Tape) && len(a.takenUp) < uplink.MaxAsked {
-			a.takenUp = append(a.takenUp, s.Tape)
-		}
 	}
 }
 
@@ -59,8 +54,8 @@ func beganOffAir(s sent.Second, endedAt time.Time) bool {
 	return offair.Stretch{To: unit.Never}.Judge(start) == offair.OffAir
 }
 
-// notePing returns the sender's state, and the tapes that it answers for.
-func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, takenUp []uint64) {
+// notePing returns the sender's state.
+func (a *account) notePing(ping uplink.Ping, ended bool) rpc.DebtState {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
@@ -71,16 +66,15 @@ func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, t
 	case ping.Backlog.Seconds == 0:
 		a.offAir = true
 	}
-	takenUp, a.takenUp = a.takenUp, nil
 	switch {
 	case ping.Leaving && !ping.Undecided && (ping.Backlog.Seconds == 0 || a.offAir):
-		return rpc.Settled, takenUp
+		return rpc.Settled
 	case ping.Leaving:
-		return rpc.Stopped, takenUp
+		return rpc.Stopped
 	case a.offAir && !ping.Undecided:
-		return rpc.OffAir, takenUp
+		return rpc.OffAir
 	}
-	return rpc.Running, takenUp
+	return rpc.Running
 }
 
 // judge is notePing for either origin, and also returns the serial of its word.
@@ -88,7 +82,7 @@ func (a *account) notePing(ping uplink.Ping, ended bool) (state rpc.DebtState, t
 // A sender asks only the acting origin about its seconds, so after an end the other can only guess that they are owed.
 // Its first guess takes back what it has said before, since it may have missed a reopening.
 // Further guesses have the lowest serial, so that they do not replace the acting origin's word.
-func (a *account) judge(ping uplink.Ping, pong uplink.Pong) (state rpc.DebtState, serial int64, takenUp []uint64) {
+func (a *account) judge(ping uplink.Ping, pong uplink.Pong) (state rpc.DebtState, serial int64) {
 	guesses := pong.Ended && !pong.Acting && !ping.Undecided && ping.Backlog.Seconds > 0
 	a.mu.Lock()
 	if !guesses || !a.guessed {
@@ -97,15 +91,14 @@ func (a *account) judge(ping uplink.Ping, pong uplink.Pong) (state rpc.DebtState
 	a.guessed = guesses
 	a.offAir = a.offAir && !guesses
 	a.mu.Unlock()
-	state, takenUp = a.notePing(ping, pong.Ended)
-	return state, serial, takenUp
+	return a.notePing(ping, pong.Ended), serial
 }
 
 func (c *connection) reportDebt(ping uplink.Ping, pong uplink.Pong) {
 	end := c.cfg.Debts.LastEnd()
 	c.account.noteEnd(end)
-	state, serial, takenUp := c.account.judge(ping, pong)
+	state, serial := c.account.judge(ping, pong)
 	c.cfg.Debts.HearSender(rpc.Debt{
-		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: c.folder, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state, End: end,
-	}, takenUp...)
+		Telescope: c.pass.Telescope(), Run: c.feed.key.tape, Folder: ping.Card, Serial: serial, Left: int64(ping.Backlog.Seconds), State: state, End: end,
+	}, ping.Parts...)
 }

@@ -128,7 +128,7 @@ func (r *Receiver) serve(conn *quic.Conn) error {
 		return c.(*connection).serveStrand(conn, control)
 	}
 	c := &connection{
-		Receiver: r, id: rand.Uint64() | 1, conn: conn, pass: pass, folder: hello.Folder, began: time.Now(), feed: r.joinFeed(key),
+		Receiver: r, id: rand.Uint64() | 1, conn: conn, pass: pass, began: time.Now(), feed: r.joinFeed(key),
 		live: uplink.NewGatherer(conn.Context()), archive: uplink.NewGatherer(conn.Context()),
 	}
 	defer r.leaveFeed(c.feed)

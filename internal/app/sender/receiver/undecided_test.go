@@ -11,7 +11,7 @@ func TestSecondsThatWaitForTheirUserAreADebt(t *testing.T) {
 	for leaving, want := range map[bool]rpc.DebtState{false: rpc.Running, true: rpc.Stopped} {
 		var a account
 		a.notePing(uplink.Ping{}, true)
-		if got, _ := a.notePing(uplink.Ping{Undecided: true, Leaving: leaving}, true); got != want {
+		if got := a.notePing(uplink.Ping{Undecided: true, Leaving: leaving}, true); got != want {
 			t.Errorf("with leaving %v its state is %v, not %v", leaving, got, want)
 		}
 	}
@@ -32,7 +32,7 @@ func TestAnOriginOnStandbyTakesItsWordBackOnceTheSenderHoldsMore(t *testing.T) {
 		{uplink.Ping{At: 4, Backlog: holding}, rpc.Running, 0},
 		{uplink.Ping{At: 5, Backlog: holding, Leaving: true}, rpc.Stopped, 0},
 	} {
-		if state, serial, _ := a.judge(want.ping, standby); state != want.state || serial != want.serial {
+		if state, serial := a.judge(want.ping, standby); state != want.state || serial != want.serial {
 			t.Errorf("its word has the state %v and the serial %d, and should be %+v", state, serial, want)
 		}
 	}
@@ -44,7 +44,7 @@ func TestASenderOwesAgainIfTheShowWasReopenedAndEndedBetweenTwoPings(t *testing.
 	a.notePing(uplink.Ping{}, true)
 	a.notePing(uplink.Ping{}, true)
 	a.noteEnd(30)
-	if got, _ := a.notePing(uplink.Ping{Backlog: uplink.Backlog{Seconds: 4}, Leaving: true}, true); got != rpc.Stopped {
+	if got := a.notePing(uplink.Ping{Backlog: uplink.Backlog{Seconds: 4}, Leaving: true}, true); got != rpc.Stopped {
 		t.Errorf("its state is %v", got)
 	}
 }

@@ -2,8 +2,10 @@ package spool
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -237,5 +239,40 @@ func TestAnUnreadableNoteStopsNeitherRecordingNorDelivery(t *testing.T) {
 		if got := s.Close().Aside; !slices.Equal(got, []Aside{{tapeFolder(old), Unread}}) {
 			t.Errorf("it sets aside %q", got)
 		}
+	})
+}
+
+func TestEachCardThatATapeHasLeftIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at, cards := new(slot), map[uint64]*fakedisk.FS{1: fakedisk.New(), 2: fakedisk.New(), 3: fakedisk.New()}
+		var inserted atomic.Uint64
+		insert := func(card uint64) {
+			inserted.Store(card)
+			at.insert(cards[card])
+			time.Sleep(time.Second)
+		}
+		cfg := configFor(at)
+		cfg.Folder, cfg.Card = at.check, inserted.Load
+		expectParts := func(s *Spool, want string) {
+			t.Helper()
+			held := s.Status()
+			got := fmt.Sprint("on ", held.Card)
+			for _, p := range held.Parts {
+				got += fmt.Sprintf(", %d %s", p.Card, map[bool]string{false: "held", true: "owed"}[p.Elsewhere])
+			}
+			if got != want || held.MayOweMore() {
+				t.Errorf("it says %q, not %q, and that it may owe more: %v", got, want, held.MayOweMore())
+			}
+		}
+		insert(1)
+		s := openAs(t, cfg)
+		record(s, 1)
+		insert(2)
+		expectParts(s, "on 2, 1 held")
+		record(s, recentSeconds+1)
+		insert(3)
+		expectParts(s, "on 3, 1 held, 2 owed")
+		s.Close()
+		expectParts(openAs(t, cfg), "on 3, 3 held, 1 held")
 	})
 }

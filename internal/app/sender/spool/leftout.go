@@ -46,7 +46,7 @@ func (w *writer) leaveOut(c *second) {
 // prepareLeftOut makes a tape's folder in LeftOutFolder. It adds a note if there is room, with which the seconds keep their owner and their dates.
 func (w *writer) prepareLeftOut(tape uint64, n note) error {
 	name := leftOutHome(tape) + "/" + noteName
-	n.Saved, n.Missing = nil, Loss{}
+	n.Saved, n.Missing, n.Card, n.Emptied = nil, Loss{}, 0, nil // these seconds are not all that the tape may owe
 	if there, _ := disk.ReadFile(w.cfg.FS, name, noteBytes); slices.Equal(there, n.encode()) {
 		return nil
 	}

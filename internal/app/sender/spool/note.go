@@ -52,6 +52,9 @@ type note struct {
 	Clocks [2]uint64 `cbor:"13,keyasint"`
 	// FormerClock names the clock of FormerAhead.
 	FormerClock uint64 `cbor:"14,keyasint,omitempty"`
+	// Card is the Config.Card of the folder in which this part of the tape was recorded. Emptied has earlier ones, on which it left nothing.
+	Card    uint64 `cbor:"15,keyasint,omitempty"`
+	Emptied []stay `cbor:"16,keyasint,omitempty"`
 }
 
 // encode leaves out the shortest runs of Saved if the sector has no room for all. It has room for over twenty.

@@ -43,12 +43,14 @@ func (s *Spool) scan(folder int) error {
 			}
 		}
 	}
+	card := s.cfg.Card()
 	if now, err := s.cfg.Folder(); err != nil || now != folder {
 		return cmp.Or(err, errUnscanned)
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	owing := slices.ContainsFunc(s.tapes, func(t *tape) bool { return t.unread || t.aside != "" && Aside{Why: t.aside}.MayBeSent() })
 	for _, id := range slices.Sorted(maps.Keys(tapes)) {
 		if s.tapeOf(id) == nil {
 			s.addTape(id, tapes[id])
@@ -57,10 +59,11 @@ func (s *Spool) scan(folder int) error {
 	var more []*second
 	for _, t := range s.tapes {
 		t.written = tapes[t.id].note.encode()
-		s.noteAbsent(t, tapes[t.id])
+		owing = s.noteAbsent(t, tapes[t.id]) || owing
 		more = append(more, s.takeUp(t, tapes[t.id])...)
 	}
 	s.owed, s.folder = append(more, s.owed...), folder
+	s.changeCard(card, owing, s.writer == nil)
 	s.claimTapes()
 	return nil
 }
@@ -123,8 +126,8 @@ func (s *Spool) takeUp(t *tape, f found) (more []*second) {
 }
 
 // noteAbsent accounts for the seconds that are owed and have no file here. If this folder's note says that it had one, the second is lost.
-// Otherwise it is in a folder that was at this path before. The caller holds mu.
-func (s *Spool) noteAbsent(t *tape, f found) {
+// Otherwise it is in the folder that was at this path before, and the result is true. The caller holds mu.
+func (s *Spool) noteAbsent(t *tape, f found) (elsewhere bool) {
 	for _, c := range slices.Clone(s.owed) {
 		switch _, here := f.sizes[c.Number]; {
 		case c.tape != t || !c.saved || here:
@@ -135,7 +138,7 @@ func (s *Spool) noteAbsent(t *tape, f found) {
 			s.lose(c)
 		default:
 			t.elsewhere, t.note.Saved = t.elsewhere.with(c.Number), t.note.Saved.without(c.Number)
-			c.state, s.owed = gone, without(s.owed, c)
+			c.state, s.owed, elsewhere = gone, without(s.owed, c), true
 		}
 	}
 	for _, r := range f.note.Saved {
@@ -146,4 +149,5 @@ func (s *Spool) noteAbsent(t *tape, f found) {
 			}
 		}
 	}
+	return elsewhere
 }

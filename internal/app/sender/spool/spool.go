@@ -25,6 +25,8 @@ type Config struct {
 	FS disk.FS
 	// Folder fails while the drive of FS is away. Its number rises whenever another folder may have come to be at that path.
 	Folder func() (int, error)
+	// Card returns the id of the folder that is there now, or zero if it has none that will last.
+	Card func() uint64
 	// NearlyFull reports whether that drive has so little room that other programs may soon fail to write.
 	NearlyFull func() bool
 	// Now is the tape's clock. It starts from the wall clock, and is never set.
@@ -49,11 +51,12 @@ type Spool struct {
 	folder      int    // the number from Config.Folder of the one that was scanned last
 	owner       *Owner // nil until Claim
 	tapes       []*tape
-	owed        []*second // each tape's oldest first
-	unsaved     []*second // those that are not yet safe on disk
-	recent      []*second // the own tape's last ones, owed or not
-	unexplained []*second // its last ones, if they came late and it is too soon to tell why
-	settings    []byte    // the initialisation segment of its last keyframe
+	left        []sent.Part // of the own tape, on cards that were here before
+	owed        []*second   // each tape's oldest first
+	unsaved     []*second   // those that are not yet safe on disk
+	recent      []*second   // the own tape's last ones, owed or not
+	unexplained []*second   // its last ones, if they came late and it is too soon to tell why
+	settings    []byte      // the initialisation segment of its last keyframe
 	lost        Loss
 	crowdedOut  Loss
 	trouble     error // the disk's, until it has saved a second again
@@ -192,11 +195,15 @@ type Status struct {
 	// Hangs says that the disk has not answered for hungAfter. Nothing need be at risk yet, since the archive may keep up.
 	Hangs bool
 	Aside []Aside
+	// Card is the folder that these figures are for. Parts has the other debts that this sender can speak for.
+	Card  uint64
+	Parts []sent.Part
 }
 
-// MayOweMore reports whether the folder may have seconds for this archive that Seconds does not count.
+// MayOweMore reports whether there may be seconds for this archive that neither Seconds counts, nor Parts names.
 func (s Status) MayOweMore() bool {
-	return s.Unscanned || slices.ContainsFunc(s.Aside, Aside.MayBeSent)
+	named := slices.ContainsFunc(s.Parts, func(p sent.Part) bool { return p.Elsewhere })
+	return s.Unscanned || slices.ContainsFunc(s.Aside, func(a Aside) bool { return a.MayBeSent() && !(named && a.Why == Elsewhere) })
 }
 
 // Status never waits for the disk.
@@ -206,7 +213,7 @@ func (s *Spool) Status() Status {
 	status := Status{
 		Seconds: len(s.owed), Unsaved: s.atRisk().Seconds, Lost: s.lost, Settled: s.settled, LeftOut: s.leftOut, CrowdedOut: s.crowdedOut,
 		GrewAt: s.grewAt, Trouble: cmp.Or(s.trouble, s.unreadable), Unscanned: s.folder == unscanned,
-		Hangs: s.writer.passing.hangs() || s.writer.choring.hangs(),
+		Hangs: s.writer.passing.hangs() || s.writer.choring.hangs(), Card: s.own.note.Card, Parts: s.parts(),
 	}
 	unconfirmed := false
 	for _, c := range slices.Backward(s.owed) {

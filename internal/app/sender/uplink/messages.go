@@ -20,13 +20,16 @@ import (
 )
 
 // Version is that of the messages. Both ends must have the same.
-const Version = 4
+const Version = 5
 
 // Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
 const Playable = 6 * time.Second
 
 // MaxAsked is the most seconds that one Request asks about.
 const MaxAsked = 128
+
+// MaxParts is the most that one Ping names.
+const MaxParts = 24
 
 // Hello opens a connection.
 type Hello struct {
@@ -36,8 +39,6 @@ type Hello struct {
 	Proof []byte
 	// Joins is the Welcome.Connection of which this is a further strand, or zero.
 	Joins uint64
-	// Folder is the same for all runs on one data folder, or zero. The latest of them answers for what the others have left.
-	Folder uint64
 }
 
 // Welcome answers a Hello that is let in.
@@ -62,6 +63,10 @@ type Ping struct {
 	Leaving bool
 	// Undecided says that it has set aside seconds which may belong to this show, and which its user can still have sent.
 	Undecided bool
+	// Card is the id of its data folder, or zero. The latest run there answers for what the others have left in it.
+	Card uint64
+	// Parts are the other debts that it can speak for. If it has over MaxParts, they take turns.
+	Parts []sent.Part
 }
 
 // Backlog is what a sender still owes, and what it cannot deliver.
