@@ -4,8 +4,11 @@ package leftovers
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +19,8 @@ import (
 const (
 	// Name is the folder's, in a data folder.
 	Name = "not-archived"
+	// OffAirPrefix begins the name of a file that is known to be from off air.
+	OffAirPrefix = "off-air-"
 	// maxBytes bounds what one process writes there, since a microphone may run on for days. It is four hours of sound at 128 kbps.
 	maxBytes = 256 << 20
 	// closePatience is how long an exit waits for the disk.
@@ -35,18 +40,56 @@ type Folder struct {
 	bytes   int
 	unsaved int // the calls of Keep whose files are not on the disk yet
 	failure error
+	// waiting is the result of Waiting. looking says that a job which renews it is in the queue.
+	waiting, looking bool
+
+	stashes map[string]bool // this process's; only jobs use it
 }
 
 // Open returns that of the data folder which has the given files and path. It tells of the files that earlier starts have left.
 func Open(fsys disk.FS, data string, warnings *health.Set) *Folder {
-	f := &Folder{fsys: fsys, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{})}
+	f := &Folder{fsys: fsys, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{}), stashes: map[string]bool{}}
 	close(f.last)
 	f.queue(0, func() {
-		if names, _ := fsys.ReadDir(Name); len(names) > 0 {
+		if f.look(); f.Waiting() {
 			f.tell()
 		}
 	})
 	return f
+}
+
+// Waiting reports whether there are files that may be part of the show. It goes by the last look at the folder, and by what has been kept since.
+func (f *Folder) Waiting() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waiting
+}
+
+// Look has Waiting renewed, since the user may have deleted the files, and a card may have brought some.
+func (f *Folder) Look() {
+	f.mu.Lock()
+	queued := f.looking
+	f.looking = true
+	f.mu.Unlock()
+	if !queued {
+		f.queue(0, f.look)
+	}
+}
+
+func (f *Folder) look() {
+	names, err := f.fsys.ReadDir(Name)
+	found := slices.ContainsFunc(names, func(name string) bool { return mayBeWanted(name) && !f.stashes[name] })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if known := (err == nil || errors.Is(err, fs.ErrNotExist)) && f.unsaved == 0; known || found {
+		f.waiting = found
+	}
+	f.looking = false
+}
+
+// mayBeWanted is also false for what file managers and players leave in a folder.
+func mayBeWanted(name string) bool {
+	return slices.Contains([]string{".aac", ".h264"}, filepath.Ext(name)) && !strings.HasPrefix(name, OffAirPrefix) && !strings.HasPrefix(name, ".")
 }
 
 // queue runs a job that writes so many bytes, after all earlier ones. It reports false, and does nothing, beyond maxBytes.
@@ -79,17 +122,19 @@ func (f *Folder) tell() {
 	f.health.RaiseFor(health.Warning{
 		Code: "leftovers-kept", Severity: health.Notice,
 		Text:   fmt.Sprintf("Some sound or pictures fit into no second of the stream, so they are only in %s.", f.path),
-		Advice: "Play those files. Add any that you want to the archive with 'umbra archive add', and then delete them.",
+		Advice: "Play those files, since they may be from off air. Add any that you want to the archive with 'umbra archive add', and then delete them.",
 	}, shownFor)
 }
 
 // Keep writes a whole file.
 func (f *Folder) Keep(name string, data []byte) {
-	f.count(1, 0)
+	f.mu.Lock()
+	f.unsaved, f.waiting = f.unsaved+1, f.waiting || mayBeWanted(name)
+	f.mu.Unlock()
 	queued := f.queue(len(data), func() {
 		if err := f.add(name, data, true); err != nil {
 			f.fail(err)
-		} else {
+		} else if mayBeWanted(name) {
 			f.tell()
 		}
 		f.count(-1, 0)
@@ -108,6 +153,7 @@ func (f *Folder) count(unsaved, bytes int) {
 // Stash adds to a file that matters only after a crash, so a failure is no loss.
 func (f *Folder) Stash(name string, data []byte) {
 	f.queue(len(data), func() {
+		f.stashes[name] = true
 		f.add(name, data, false)
 		f.count(0, -len(data))
 	})
@@ -116,7 +162,9 @@ func (f *Folder) Stash(name string, data []byte) {
 // Unstash deletes such a file.
 func (f *Folder) Unstash(name string) {
 	f.queue(0, func() {
-		f.fsys.Remove(Name + "/" + name)
+		if f.fsys.Remove(Name+"/"+name) == nil {
+			delete(f.stashes, name)
+		}
 		f.fsys.Remove(Name) // which fails unless it is empty
 	})
 }

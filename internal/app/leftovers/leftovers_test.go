@@ -55,3 +55,26 @@ func TestAFileThatTheDiskRefusesFailsTheExit(t *testing.T) {
 		t.Error("it says that all is saved")
 	}
 }
+
+func TestOnlyFilesThatMayBePartOfTheShowWait(t *testing.T) {
+	fsys := fakedisk.New()
+	f, _ := open(fsys)
+	expect := func(when string, want bool) {
+		t.Helper()
+		f.Close()
+		if f.Look(); f.Close() != nil || f.Waiting() != want {
+			t.Errorf("%s, something waits: %v", when, f.Waiting())
+		}
+	}
+	f.Keep(OffAirPrefix+"a.aac", []byte("sound"))
+	f.Stash("b.h264", []byte("picture"))
+	expect("with a stash and sound from off air", false)
+	f, _ = open(fsys)
+	expect("after a crash", true)
+	fsys.Remove(Name + "/b.h264")
+	expect("once the user has deleted it", false)
+	if f.Keep("c.aac", []byte("sound")); !f.Waiting() {
+		t.Error("a file that is on its way does not wait")
+	}
+	expect("once that is saved", true)
+}

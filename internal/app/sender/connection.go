@@ -12,6 +12,7 @@ import (
 	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
 	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/socket"
 )
@@ -41,7 +42,8 @@ type connection struct {
 	mu          sync.Mutex
 	pong        uplink.Pong // the newest
 	heardAt     time.Time
-	steadySince time.Time // the end of the last silence
+	steadySince time.Time    // the end of the last silence
+	ended       unit.Instant // see endedAt
 	readings    []reading
 	best        reading // the one of them with the shortest round trip
 	unconfirmed []sentStep
@@ -105,7 +107,7 @@ func (c *connection) ping() (err error) {
 		}
 		parts := held.Parts[named:min(named+uplink.MaxParts, len(held.Parts))]
 		named += len(parts)
-		err = uplink.Write(c.control, uplink.Ping{At: at, Backlog: backlogOf(held), Undecided: held.MayOweMore(), Leaving: c.leaving.Load(), Card: held.Card, Parts: parts})
+		err = uplink.Write(c.control, uplink.Ping{At: at, Backlog: backlogOf(held), Undecided: held.MayOweMore() || c.leftovers.Waiting(), Leaving: c.leaving.Load(), Card: held.Card, Parts: parts})
 	}
 	return err
 }
@@ -126,7 +128,10 @@ func (c *connection) hear(pong uplink.Pong) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.silent() {
-		c.steadySince = time.Now()
+		c.steadySince, c.ended = time.Now(), unit.Never
+	}
+	if c.ended = min(c.ended, c.now()); !pong.Ended {
+		c.ended = unit.Never
 	}
 	c.pong, c.heardAt = pong, time.Now()
 	c.readings = bounded.Push(c.readings, reading{pong.At.Sub(pong.Asked) - roundTrip/2, roundTrip}, keptReadings)
@@ -161,6 +166,13 @@ func (c *connection) state() uplink.Pong {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.pong
+}
+
+// endedAt returns since when the origin has been saying without a break that the show is ended, on the tape's clock. It is unit.Never on air.
+func (c *connection) endedAt() unit.Instant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ended
 }
 
 // ahead returns how far the origin's clock is ahead of the tape's.

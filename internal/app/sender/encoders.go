@@ -23,7 +23,7 @@ type Ready struct {
 
 // listenForEncoders binds the ports. record then takes encoders until ctx ends, an input fails, or no input is left.
 func (s *sender) listenForEncoders(ctx context.Context) (record func() error, _ Ready, _ error) {
-	in := ingest.New(ingest.Config{Sink: ingest.Recorder(s.spool), Leftovers: s.leftovers, Key: s.cfg.Key, Rate: s.origins.streamRate, Health: s.health, Log: s.cfg.Log})
+	in := ingest.New(ingest.Config{Sink: ingest.Recorder(s.spool), Leftovers: sortedLeftovers{s.leftovers, s}, Key: s.cfg.Key, Rate: s.origins.streamRate, Health: s.health, Log: s.cfg.Log})
 	ready := Ready{Event: "ready", Role: "sender", Data: s.cfg.Data}
 	var inputs []func(context.Context) error
 	if s.cfg.RTMP != "" {

@@ -11,6 +11,7 @@
 //	strands.go       the QUIC connections that it consists of
 //	live.go          what it sends for viewers
 //	settle.go        what it asks and sends for the archive
+//	leftovers.go     what fits into no second
 //	status.go        what the user is told
 //	uplink/          the messages, and receiver/ the origin's end
 package sender
@@ -118,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Log.Info("some video was not wanted, and stays until you delete it or the disk is nearly full", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
 	}
 	s.warnOfCrowding(held)
-	return errors.Join(err, s.verdict(held))
+	return errors.Join(err, s.verdict(held), s.leftoversVerdict())
 }
 
 func (s *sender) boot() spool.Boot {
@@ -184,6 +185,7 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 		if refusal := s.origins.refusedByAll(); refusal != nil && (recorded == nil || time.Since(began) < startTime) {
 			return errors.Join(failure, refusal)
 		}
+		s.leftovers.Look()
 		last := held
 		held = s.spool.Status()
 		if held.Seconds < last.Seconds || held.Unconfirmed > last.Unconfirmed {

@@ -148,6 +148,17 @@ func (s *Spool) tapeOf(id uint64) *tape {
 // Tape returns that of the seconds which this process records.
 func (s *Spool) Tape() uint64 { return s.own.id }
 
+// LastMade returns the earliest date that the newest of those seconds can have, or zero if there is none.
+func (s *Spool) LastMade() unit.Instant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.recent) == 0 {
+		return 0
+	}
+	last := s.recent[len(s.recent)-1]
+	return last.Made.Add(-last.Lead.Abs())
+}
+
 // Loss counts seconds that cannot be delivered, or not whole. From and To are the dates of the first and the last, or zero if none is known.
 type Loss struct {
 	Seconds int          `cbor:"1,keyasint"`
