@@ -388,7 +388,7 @@ func TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALos
 	s.awaitState("safe") // the keepers have stayed on
 	s.wantForgottenAwaited()
 
-	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 1, Left: 26}, 1)
+	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 1, Left: 26}, sent.Part{Tape: 1, Until: unit.Never})
 	s.origin.vouchDelivered()
 	s.origin.wantOwed(archive.Curation{}, "26 s of the show")
 	s.origin.origin.HearSender(rpc.Debt{Telescope: "east", Run: 2, Serial: 2, State: rpc.Settled})
