@@ -225,7 +225,8 @@ func TestTheSecondsOfADeadOriginCanBeGivenUpAndAreCountedAsLost(t *testing.T) {
 	s.addThreeKeepers()
 	backup.wantOwed(archive.Curation{LastOrigin: true}, "--give-up")
 	must(t, backup.origin.Vouch())
-	s.await("it is closed", func() bool { return backup.close(archive.Curation{GiveUp: true}) == nil })
+	// The dead origin knows none of the keepers, so it must never run again.
+	s.await("it is closed", func() bool { return backup.close(archive.Curation{GiveUp: true, LastOrigin: true}) == nil })
 	if status := backup.origin.Status().Origin; status.ChunksLost != 10 || status.ChunksWaiting != 0 {
 		t.Errorf("the console has %+v", status)
 	}
