@@ -417,6 +417,25 @@ func TestASenderThatASnapshotLacksKeepsTheArchiveOpen(t *testing.T) {
 	s.wantForgottenAwaited()
 }
 
+func TestAnOriginThatIsRestoredAsABackupWaitsForWhomItMayHaveForgotten(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	s.origin.wipe()
+	s.origin.cfg.Standby = true
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.origin.origin.SetActing(true)
+	s.awaitTakers(3)
+	s.await("close refuses because of those whom it may have forgotten", func() bool {
+		s.vouch()
+		err := s.origin.close(archive.Curation{LastOrigin: true})
+		if err == nil {
+			t.Fatal("the archive was closed")
+		}
+		return strings.Contains(err.Error(), "vouch --delivered")
+	})
+}
+
 func TestASenderThatOnlyTheBackupsLostDiskKnewKeepsTheArchiveOpen(t *testing.T) {
 	s := newSwarm(t, 3)
 	backup := s.addBackup()

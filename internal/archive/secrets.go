@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"context"
+
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/wait"
 )
 
 // secretsKept is put into LostDiskFile, which is otherwise empty, once the origin's secrets are confirmed. A later restore empties it again.
@@ -20,6 +23,16 @@ func (o *Origin) InformedBy() registrar.Informers {
 		return r.InformedBy()
 	}
 	return registrar.Informers{}
+}
+
+// AwaitLastWord is the registrar's. It also waits for that to open.
+func (o *Origin) AwaitLastWord(ctx context.Context) bool {
+	for o.registrar.Load() == nil {
+		if !wait.For(ctx, askKeepersEvery) {
+			return false
+		}
+	}
+	return o.registrar.Load().AwaitLastWord(ctx)
 }
 
 // HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.

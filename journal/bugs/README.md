@@ -640,6 +640,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took its old secrets through a tunnel, and went on air after an end](old-secrets-from-own-computer.md)
 - [An old copy of a closed archive's origin archived a show that the closed list lacks](show-archived-after-closing.md)
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
+- [A key that was restored with `--backup --stdin` broadcast after the end](restored-backup-airs-stdin.md)
+- [An origin that was restored with `--backup` closed over a sender](restored-backup-forgets-debts.md)
+- [One keeper that had missed the new secrets confirmed the old ones](stale-keeper-lifts-the-hold.md)
+- [A snapshot with a standing `--reopen` undid the end, though the keepers had it](snapshot-with-reopen-flag.md)
+- [After a restart the console no longer missed the backup, and called an ended show idle](restart-forgets-absent-backup.md)
 - [After a lost disk, `close` took the silence of cut-off keepers for evidence](lost-disk-trusts-silent-keepers.md)
 - [`close` succeeded while another origin knew none of the keepers](closing-missed-by-another-computer.md)
 - [`authorise` made a station file for a closed archive](station-file-for-a-closed-archive.md)

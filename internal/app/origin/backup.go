@@ -109,12 +109,14 @@ func (o *origin) changeDuty(acting bool, why failover.Cause) {
 // pairWatch turns what the two origins know of each other into the console's check and its warnings.
 type pairWatch struct {
 	*origin
-	started, outOfStep time.Time
+	outOfStep time.Time
 }
 
 // pairReport returns the "backup" part of /status, or nil if there has been only one origin.
 func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Backup {
-	if p == nil {
+	if p == nil && o.missesOther() {
+		p = &tree.PairStatus{Acting: true, Backup: o.isBackup}
+	} else if p == nil {
 		return nil
 	}
 	b := &httpapi.Backup{Acting: p.Acting, IsBackup: p.Backup, Takeovers: p.Takeovers, HasSource: p.HasSource && !p.Acting, Link: o.Link.String()}
@@ -131,6 +133,12 @@ func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Back
 	b.KnowsArchive = b.Present && knowsArchive
 	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate && b.KnowsArchive
 	return b
+}
+
+// missesOther reports whether an origin that has not met the other since its start should have.
+// An operator who gives a backup up takes its address out of the link.
+func (o *origin) missesOther() bool {
+	return o.director.Directing().HadBackup && len(o.Link.Origins) > 1 && time.Since(o.started) >= settleBackup
 }
 
 // linkWithBoth adds the other origin's address to the link if that lacks it, and a backup's own from outside its router.

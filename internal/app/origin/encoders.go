@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"io"
 	"net"
 	"strings"
 
@@ -58,12 +59,16 @@ func (o *origin) listenForEncoders() error {
 		}
 		o.Go(func(ctx context.Context) error {
 			defer o.cfg.Stdin.Close()
-			// The peers may know of an end. A backup reads on, since it only stands by, and one encoder may feed both origins.
-			if !o.isBackup && !o.hold.awaitRelease(ctx) {
+			// The peers may know of an end. A backup must not hold its encoder up, since that may feed both origins.
+			var stream io.Reader = o.cfg.Stdin
+			if o.isBackup && !o.cfg.StdinIsFile {
+				stream = o.hold.skipWhileHeld(ctx, stream)
+			}
+			if !o.hold.awaitRelease(ctx) {
 				return nil
 			}
 			// Only the operator ends an event, so the origin outlives its input.
-			err := read(ctx, o.cfg.Stdin)
+			err := read(ctx, stream)
 			if ctx.Err() == nil {
 				o.Log.Info("standard input is no longer read", "reason", err)
 			}

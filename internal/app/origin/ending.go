@@ -29,12 +29,14 @@ const flagUsed = "used"
 // otherAnswersIn is how long an origin waits for the other to say whether its --reopen is new.
 const otherAnswersIn = time.Minute
 
-// reopening is a --reopen that the data folder has not seen before. A folder that has only the key, or is a copy, may
+// reopening is a --reopen that the data folder has not seen before. The folder may have only the key, or be a copy or a snapshot, and
 // have missed its use too. So at first it gives way to any end that the folder lacks. origin.applying guards it.
 type reopening struct {
-	at      unit.Instant      // the start, or zero once it is settled
-	waitFor time.Time         // the other origin's word
-	stored  decision.Decision // what the data folder said of the flag
+	at      unit.Instant // the start, or zero once it is settled
+	waitFor time.Time    // the other origin's word
+	// seemsOwn says that nothing shows the folder to be old, so that the wait ends once its peers have been heard. heard says that they have.
+	seemsOwn, heard bool
+	stored          decision.Decision // what the data folder said of the flag
 }
 
 // reopens reports whether --reopen applies, which is only at the start at which it is new. A service
@@ -57,10 +59,8 @@ func (o *origin) reopens() bool {
 		return false
 	}
 	if reopen {
-		*r = reopening{at: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())}
-		if o.recordLost || archive.Restored(o.Dir.Path) {
-			r.waitFor = time.Now().Add(otherAnswersIn)
-		}
+		*r = reopening{at: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()), waitFor: time.Now().Add(otherAnswersIn)}
+		r.seemsOwn = !o.recordLost && !archive.Restored(o.Dir.Path)
 	}
 	r.stored = o.director.Decisions().Get(o.reopenFlagKey())
 	o.record.update(func(s *recordState) { s.ReopenUsed, s.Reopening = reopen, r.at })
@@ -72,6 +72,9 @@ func (o *origin) settleReopen(s peer.Status) {
 	r, pair := &o.reopening, s.Origin.Pair
 	// An origin that holds its secrets has yet to hear from those who would know the flag, however long that takes.
 	waits := time.Now().Before(r.waitFor) || !r.waitFor.IsZero() && o.hold.on.Load()
+	// The director reads the log after this call, so the next one has what the peers have brought.
+	heard := r.heard
+	r.heard = r.at != 0 && r.seemsOwn && o.keep.HeardKnownPeers()
 	switch set, want := o.director.Decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
 	case r.at == 0:
 		if set.Get(o.reopenFlagKey()).Value != want {
@@ -79,7 +82,7 @@ func (o *origin) settleReopen(s peer.Status) {
 		}
 	case waits && o.toldFlagIsOld(set):
 		r.at = 0
-	case !waits:
+	case !waits || heard:
 		o.director.ReopenAt(r.at)
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:

@@ -68,6 +68,7 @@ type Config struct {
 type origin struct {
 	*daemon.Daemon
 	cfg        Config
+	started    time.Time
 	isBackup   bool // it has the backup's seat
 	reseated   bool // this process had the other seat before
 	secrets    secretExchange
@@ -115,6 +116,7 @@ func (o *origin) run(ctx context.Context) error {
 			return err
 		}
 	}
+	o.started = time.Now()
 	o.route()
 	o.listServers()
 	if err := o.keepFigures(); err != nil {

@@ -1,10 +1,13 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +37,8 @@ type secretHold struct {
 	on atomic.Bool
 	// vouched says that the archive had stopped waiting for its keepers before this start, so it cannot tell when they have answered.
 	vouched bool
+	// lastWord says that no keeper which is off can know of a later end or secret.
+	lastWord atomic.Bool
 	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
 	keptByOperator atomic.Bool
 	// unsaved says that the hold is over, and that the disk does not say so yet.
@@ -97,6 +102,11 @@ func (o *origin) confirmSecrets(ctx context.Context) error {
 	patience := askPeersFor
 	if o.hold.on.Load() {
 		patience = askPeersForCopy
+		var seeking sync.WaitGroup
+		defer seeking.Wait()
+		held, released := context.WithCancel(ctx)
+		defer released()
+		seeking.Go(func() { o.hold.lastWord.Store(o.keep.AwaitLastWord(held)) })
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -125,7 +135,7 @@ func (o *origin) peersHaveConfirmed() bool {
 	if by.Other && other == heldThoughVouched { // the archive may have taken that origin's word in place of the keepers'
 		return false
 	}
-	return by.Other && other == "" || by.Keepers && !o.hold.vouched
+	return by.Other && other == "" || by.Keepers && o.hold.lastWord.Load() && !o.hold.vouched
 }
 
 // holdKey has a value while the origin that it names holds its secrets.
@@ -167,6 +177,25 @@ func (h *secretHold) awaitRelease(ctx context.Context) bool {
 	for h.on.Load() && wait.For(ctx, answerPoll) {
 	}
 	return ctx.Err() == nil
+}
+
+// skipWhileHeld throws away an MPEG-TS stream until the hold is over, and returns the rest.
+func (h *secretHold) skipWhileHeld(ctx context.Context, stream io.Reader) io.Reader {
+	const packetBytes = 188
+	last := make(chan []byte, 1)
+	go func() { // nothing can interrupt a read of the standard input
+		packet, n := make([]byte, packetBytes), 0
+		for err := error(nil); err == nil && h.on.Load() && ctx.Err() == nil; {
+			n, err = io.ReadFull(stream, packet)
+		}
+		last <- packet[:n]
+	}()
+	select {
+	case packet := <-last:
+		return io.MultiReader(bytes.NewReader(packet), stream)
+	case <-ctx.Done():
+		return stream
+	}
 }
 
 // guard admits a request to the controls.

@@ -36,7 +36,7 @@ var (
 func (o *origin) watcher() func(context.Context, peer.Status) {
 	var jumps, seconds int
 	crowd := audienceWatch{health: o.Health}
-	pair := pairWatch{origin: o, started: time.Now(), outOfStep: time.Now()}
+	pair := pairWatch{origin: o, outOfStep: time.Now()}
 	return func(_ context.Context, p peer.Status) {
 		s := httpapi.StatusOf(p)
 		pair.look(p.Origin.Pair, p.State == playout.Live)

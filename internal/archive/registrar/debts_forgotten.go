@@ -59,9 +59,9 @@ func (r *Registrar) seekForgottenDebts(ctx context.Context) {
 	}
 }
 
-// mayHaveForgottenDebts is false for a backup, whose empty disk is usually its first.
+// mayHaveForgottenDebts is false for a backup that has met the other origin, since its empty disk is usually its first.
 func (r *Registrar) mayHaveForgottenDebts() bool {
-	return r.lostDisk && !r.beganAsBackup && !r.lossWatched.Load() && !r.Closed()
+	return r.lostDisk && !(r.Standby && r.backlog.everHeard()) && !r.lossWatched.Load() && !r.Closed()
 }
 
 // weighForgottenDebts adds or settles that debt. It reports false if it is too soon to tell, or no run that the disk lacks is known.
@@ -69,17 +69,10 @@ func (r *Registrar) weighForgottenDebts(ctx context.Context) (weighed bool) {
 	if !r.mayHaveForgottenDebts() || r.mayHaveOldDisk() || !r.hasLaterCheckpoint() {
 		return false
 	}
-	var last int64
-	own := r.checkpointer.runID()
-	for _, c := range r.Checkpoints.All() {
-		if c.Run != own {
-			last = max(last, c.To)
-		}
-	}
-	since := min(r.nodeTime(last), 0)
+	since := r.earlierRunsEnd()
 	other, _, inTouch := r.other()
 	present, _ := r.View(nil)
-	word := forgottenBy(own)
+	word := forgottenBy(r.checkpointer.runID())
 	if word.Run |= unwatchedRun; inTouch && r.hasGossipedSince(ctx, other, since) || len(r.stayedSince(ctx, present, since)) > 0 {
 		word.State = rpc.Settled
 		defer r.lossWatched.Store(true)

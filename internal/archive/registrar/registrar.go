@@ -62,9 +62,8 @@ type Registrar struct {
 	relay relay
 
 	checkpointer     *checkpointer
-	lostDisk         bool // at the start
-	stayedOn         bool // its BootNote was whole at the start, and the break was brief
-	beganAsBackup    bool
+	lostDisk         bool        // at the start
+	stayedOn         bool        // its BootNote was whole at the start, and the break was brief
 	lossWatched      atomic.Bool // a peer or the operator answers for the time since the last checkpoint of a run that the disk lacks
 	recovering       atomic.Bool // from that
 	diskCheck        diskCheck
@@ -134,8 +133,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.isUnwatched, r.partner.earlier)
 	r.measureBreak(feed)
 	r.recall(feed.BootNote, feed.Folder)
-	r.stayedOn, r.beganAsBackup = r.hasOwnHistory() && r.breakWasBrief(), cfg.Standby
-	// A backup's empty disk is usually its first. The other origin knows if it is not.
+	r.stayedOn = r.hasOwnHistory() && r.breakWasBrief()
+	// A backup's empty disk is usually its first. The other origin knows if it is not, and endRecovery stands in if that is silent.
 	if lostDisk && !cfg.Standby || r.lacksRemembered() {
 		r.awaitForgotten(r.checkpointer.runID())
 		r.debts.save(r.FS)

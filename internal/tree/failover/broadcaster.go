@@ -388,6 +388,9 @@ func (b *Broadcaster) Parent() identity.ID { return b.role().Parent() }
 func (b *Broadcaster) Status(local unit.Instant) tree.Status {
 	now := b.wake(local)
 	s := b.role().Status(now)
+	if b.cfg.Ended && s.State == playout.SourceIdle { // no slice shows the end yet
+		s.State = playout.Ended
+	}
 	s.Origin.DroppedChunks += b.Feed.dropped
 	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
 	if b.viewer != nil {
