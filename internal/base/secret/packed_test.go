@@ -220,12 +220,29 @@ func TestSoundFilesAreNotTakenForDamagedOnes(t *testing.T) {
 	io.WriteString(w, tarOf("a frame"))
 	w.Close()
 	zeros := string(make([]byte, 1001))
+	inBzip2, _ := base64.StdEncoding.DecodeString("QlpoOTFBWSZTWTS98ToAAACRAEAAIISgACGDQZoJTHF3JFOFCQNL3xOg")
 	for name, content := range map[string]string{
 		"padded gzip": gzipped.String() + zeros, "padded zstd": zstdOf("a log") + zeros, "padded xz": xzOf("a log") + zeros,
+		"bzip2": string(inBzip2), "padded bzip2": string(inBzip2) + zeros,
 		"gzip that is cut short": gzipped.String()[:gzipped.Len()/2], "a list of nebulae": "PK001+02.1\n",
 	} {
 		if err := checkText(t, content); err != nil {
 			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+// These formats give nothing of a block that is incomplete, though other programs can recover some of it.
+func TestAFileThatIsCutShortWithinABlockIsNeverCleared(t *testing.T) {
+	inBzip2, _ := base64.StdEncoding.DecodeString(keyLineInBzip2)
+	for name, packed := range map[string]string{"xz": xzOf(keyLine + longLog), "zstd": zstdOf(keyLine + longLog), "bzip2": string(inBzip2)} {
+		for cut := 16; cut < len(packed); cut++ {
+			for _, zeros := range []int{0, 1000} {
+				if err := checkText(t, packed[:cut]+string(make([]byte, zeros))); !errors.Is(err, ErrUnopened) && !errors.As(err, new(Found)) {
+					t.Errorf("%s: %d of %d bytes, and %d zeros, give %v", name, cut, len(packed), zeros, err)
+					break
+				}
+			}
 		}
 	}
 }

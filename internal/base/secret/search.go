@@ -121,21 +121,22 @@ func (s *search) read(stream io.Reader, layers int) {
 	switch {
 	case begins("\x1f\x8b\x08"):
 		if unpacked, err := gzip.NewReader(whole); s.opens(err) {
-			s.read(padded{unpacked, whole}, layers-1)
+			s.read(&padded{unpacked: unpacked, packed: whole, ends: endsGzip}, layers-1)
 		}
 	case begins("\xfd7zXZ\x00"):
-		if unpacked, err := xz.NewReader(whole); s.opens(err) {
-			s.read(padded{unpacked, whole}, layers-1)
+		packed := &xzInput{Reader: whole}
+		if unpacked, err := xz.NewReader(packed); s.opens(err) {
+			s.read(&padded{unpacked: unpacked, packed: whole, ends: packed.ends}, layers-1)
 		}
 	case begins("\x28\xb5\x2f\xfd"), begins("\x50\x2a\x4d\x18"): // pzstd begins with a frame to skip
 		if unpacked, err := zstd.NewReader(whole, zstd.WithDecoderConcurrency(1)); s.opens(err) {
 			defer unpacked.Close()
-			s.read(padded{unpacked, whole}, layers-1)
+			s.read(&padded{unpacked: unpacked, packed: whole, ends: endsZstd}, layers-1)
 		}
 	case begins("BZh") && s.left <= quickBytes:
 		s.stop(ErrUnfinished) // even the first byte needs a whole block, which takes 30 ms
 	case begins("BZh"):
-		s.read(padded{bzip2.NewReader(whole), whole}, layers-1)
+		s.read(&padded{unpacked: bzip2.NewReader(whole), packed: whole, ends: endsBzip2}, layers-1)
 	case begins("PK\x03\x04"), begins("PK00PK\x03\x04"), begins("PK\x07\x08PK\x03\x04"): // the others are from zip -s
 		content, isFile := stream.(*io.SectionReader)
 		if !isFile {
@@ -157,29 +158,6 @@ func (s *search) read(stream io.Reader, layers int) {
 	}
 }
 
-// padded unpacks a stream after which there may be zeros, as from a tar program that writes whole blocks.
-type padded struct {
-	unpacked io.Reader
-	packed   *bufio.Reader
-}
-
-func (p padded) Read(to []byte) (int, error) {
-	n, err := p.unpacked.Read(to)
-	if err != nil && !skipZeros(p.packed) {
-		err = io.EOF
-	}
-	return n, err
-}
-
-// skipZeros reports whether anything follows them.
-func skipZeros(r *bufio.Reader) bool {
-	for {
-		if b, err := r.ReadByte(); err != nil || b != 0 {
-			return err == nil && r.UnreadByte() == nil
-		}
-	}
-}
-
 // readTars also reads what was joined to the first.
 func (s *search) readTars(tars *bufio.Reader, layers int) {
 	for more := true; more; {
@@ -197,7 +175,7 @@ func (s *search) readTars(tars *bufio.Reader, layers int) {
 }
 
 // opens reports whether a step of unpacking has worked. Any failure leaves something unsearched,
-// except at the end of the data: nobody can unpack more of a file that was cut short.
+// except at the end of the data. Where that may hide something, padded gives another error.
 func (s *search) opens(err error) bool {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		s.unopened = true
