@@ -17,6 +17,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
 - [A mirror kept a withdrawn file whose correction was named in another case](correction-in-another-case.md)
 - [`authorise` made a restored copy pass for the original](authorise-hides-a-copy.md)
+- [`add` published a stream key in an xz file that was cut short](add-clears-a-cut-block.md)
+- [`verify --dir` failed a right mirror of wget](verify-fails-a-name-with-two-marks.md)
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A sender got no answer for an hour after the broadcast's clock had changed](choices-had-no-clock.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,5 +79,24 @@ func TestAMarkedFilePassesIfAnotherItemHasItsNameInAnotherCase(t *testing.T) {
 	folder.Current = true
 	if err := folder.Verify(items[0]); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAMirrorOfWgetPassesWithNamesThatHaveBothMarks(t *testing.T) {
+	long := strings.Repeat("x", wgetPartBytes-2)
+	items := itemsNamed("m31%20a.fits", "M31%20a.fits", "a"+long+"/1%20", "A"+long+"/2", "plain%20")
+	var paths []string
+	for _, it := range items {
+		paths = append(paths, it.Path())
+	}
+	mirror := map[string][]byte{}
+	for i, name := range KeepCasesApart(paths) {
+		mirror[ForWget(name)] = contentOf(items[i])
+	}
+	folder := NewFolder(folderWith(t, mirror), catalogue.Order(slices.Clone(items)))
+	for _, it := range items {
+		if err := folder.Verify(it); err != nil {
+			t.Errorf("%.20s: %v", it.Path(), err)
+		}
 	}
 }

@@ -81,9 +81,6 @@ func (f *Folder) find(it catalogue.Item) error {
 	if err == nil {
 		return nil
 	}
-	if byWget := ForWget(f.names[it.File]); byWget != f.names[it.File] && f.compare(byWget, it) == nil {
-		return nil
-	}
 	// A Download of other items, or onto another drive, may have named it otherwise.
 	tried := []string{f.names[it.File]}
 	for _, system := range systems {
@@ -154,11 +151,13 @@ func (f *Folder) hasRival(name string) bool {
 // spellings returns the paths on disk that have the same form as name, and if asked also those with the marks of a mirror.
 func (f *Folder) spellings(name string, form func(string) string, marked bool) []string {
 	paths := []string{"."}
-	for part := range strings.SplitSeq(name, "/") {
+	for whole := range strings.SplitAfterSeq(name, "/") {
 		var below []string
+		part, isFolder := strings.CutSuffix(whole, "/")
 		parts := []string{part}
 		if marked {
-			parts = append(parts, besideOtherCase(part))
+			beside := besideOtherCase(part)
+			parts = slices.Compact([]string{part, partForWget(part, !isFolder), beside, partForWget(beside, !isFolder)})
 		}
 		for _, dir := range paths {
 			for _, part := range parts {

@@ -171,13 +171,16 @@ var percentEscape = regexp.MustCompile(`%([0-9A-Fa-f]{2})`)
 func ForWget(name string) string {
 	parts := strings.Split(name, "/")
 	for i, part := range parts {
-		isFile := i == len(parts)-1
-		if len(part) <= wgetPartBytes && !(isFile && percentEscape.MatchString(part)) {
-			continue
-		}
-		mark := numberedMarkOf(sha256.Sum256([]byte(part)), 0)
-		part = percentEscape.ReplaceAllString(part, "_$1")
-		parts[i] = strings.ToValidUTF8(part[:min(len(part), wgetPartBytes-len(mark))], "") + mark
+		parts[i] = partForWget(part, i == len(parts)-1)
 	}
 	return strings.Join(parts, "/")
+}
+
+func partForWget(part string, isFile bool) string {
+	if len(part) <= wgetPartBytes && !(isFile && percentEscape.MatchString(part)) {
+		return part
+	}
+	mark := numberedMarkOf(sha256.Sum256([]byte(part)), 0)
+	part = percentEscape.ReplaceAllString(part, "_$1")
+	return strings.ToValidUTF8(part[:min(len(part), wgetPartBytes-len(mark))], "") + mark
 }
