@@ -24,7 +24,9 @@ A collision in the set can only hide a proof. For five minutes after a restart n
 Proven keepers get the first three copies. Unproven ones still count, because the last of three keepers has usually written to everybody that there is, so no small broadcast could archive.
 The console, `status` and `verify` say for how much that is so. They do not fail for it.
 
-**This stays a bug, and is not proved impossible.** With everybody else off, nothing can tell such a keeper a fetcher's address, so the only cure is not to count it.
+[A later fix](bugs/filtered-keeper-counted.md) finds most such routers out with spare ports. What follows is the attempt before it.
+
+**This stayed a bug, and is not proved impossible.** With everybody else off, nothing can tell such a keeper a fetcher's address, so the only cure is not to count it.
 A newcomer could write to the origin alone until another keeper has called it, which was expected to prove even the third of three. A trial build did that: its socket dropped every archive datagram to another keeper
 for 10 s, or until a stranger had got through. Three open keepers ran as real processes, each at an address of its own, until at least 30 s after the last had started.
 

@@ -226,10 +226,15 @@ func (p *Peer) stop() {
 }
 
 func (p *Peer) warn(s keeper.Status) {
-	p.cfg.Health.RaiseIf(s.Unreachable && !s.Retiring, health.Warning{
+	p.cfg.Health.RaiseIf(s.Unreachable && !s.Filtered && !s.Retiring, health.Warning{
 		Code: "keeper-unreachable", Severity: health.Degraded,
 		Text:   "Nobody can fetch from this keeper, so it is given nothing to keep.",
 		Advice: "Forward its UDP port on the router, or turn on UPnP or NAT-PMP there.",
+	})
+	p.cfg.Health.RaiseIf(s.Filtered && !s.Retiring, health.Warning{
+		Code: "keeper-filtered", Severity: health.Degraded,
+		Text:   "This keeper's router may let in only computers that the keeper has written to, so its copies do not count and it is given nothing to keep.",
+		Advice: "Forward its UDP port on the router, or turn on UPnP or NAT-PMP there. It counts as soon as a new viewer, keeper or station has reached it.",
 	})
 	p.cfg.Health.RaiseIf(s.DiskFull, health.Warning{
 		Code: "keeper-disk-full", Severity: health.Degraded,

@@ -39,6 +39,7 @@ func (f *addressFilter) ReadFrom(p []byte) (int, net.Addr, error) {
 }
 
 // withFilteredHolder archives a file on three keepers, and stops the two that have no filter.
+// The third cannot find its filter out, since its spare ports are open to all who could test them.
 func withFilteredHolder(t *testing.T) (s *swarm, data []byte) {
 	s = newSwarm(t, 2)
 	s.addKeeper(func(h *host) {
@@ -73,5 +74,5 @@ func TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt(t *testing.T) {
 	if _, err := rpc.Held.Call(t.Context(), stranger.Endpoint, rpc.Contact{Addr: s.keepers[2].addr.AddrPort()}, nil); errors.Is(err, rpc.ErrUnreachable) {
 		seen = fmt.Errorf("the file is called archived, and the last of its three holders gives a stranger this: %w", err)
 	}
-	knownbug.Open(t, "While the origin and all other keepers are off, strangers cannot fetch from a keeper whose router filters only by address, though it counts as a host.", seen)
+	knownbug.Open(t, "While the origin and all other keepers are off, strangers cannot fetch from a keeper whose firewall opens all ports to each address that its computer has written to, though it counts as a host.", seen)
 }

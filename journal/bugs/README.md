@@ -244,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A few hosts could use up a keeper's handshakes](few-hosts-use-up-handshakes.md)
 - [The fifth joiner from one address waited beside free slots](fifth-joiner-waits.md)
 - [Strangers could not fetch from a holder whose router filters only by address](filtered-holder-cannot-be-fetched.md)
+- [A keeper whose router filters by address counted as a host](filtered-keeper-counted.md)
 - [Firefox showed no picture of a stream with open GOPs](firefox-open-gop.md)
 - [A Firefox relay took children that it could not feed](firefox-relay-at-high-rates.md)
 - [The 201st time off air made an origin forget the first](first-break-forgotten.md)

@@ -12,7 +12,7 @@ The dial's next packet then gets in. The same `get` took 2.3 s.
 Nothing is judged, so no keeper can be shut out by mistake, which is what sank the earlier attempt. Keepers and the origin ask for no introductions, so their tests of reach mean what they did.
 An introducer names only the address that the client's handshake has proved, and a keeper acts only for the origin or a keeper in its roster.
 
-**Still open.** It needs the origin or any one other keeper, whether or not that holds the file. With none, nobody can tell the keeper that a client is there.
+**Still open.** It needs the origin or any one other keeper, whether or not that holds the file. With none, nobody can tell the keeper that a client is there. So such a keeper [no longer counts](filtered-keeper-counted.md).
 
 **Tests.** TestAStrangerIsIntroducedToAHolderWhoseRouterFiltersByAddress. Such a keeper is now called unproven: TestHoldersThatNoStrangerHasReachedAreCalledUnproven.
 

@@ -32,6 +32,7 @@ type self struct {
 	addr               netip.AddrPort
 	otherAddr          netip.AddrPort
 	open, tested       bool
+	filtered           bool // see filtersByAddress
 	proof              openProof
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 
@@ -60,6 +61,21 @@ func (s *self) reach() (open, tested bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.open, s.tested
+}
+
+func (s *self) provenAt(node *membership.Node, addr netip.AddrPort) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.proof.holdsAt(node, addr, true)
+}
+
+// noteReach takes the results of the tests of reach, and reports whether they are news.
+func (s *self) noteReach(verdict rpc.ProbeReply, other netip.AddrPort, filtered bool) (changed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed = s.addr != verdict.Observed || s.otherAddr != other || s.open != verdict.Reached || s.filtered != filtered
+	s.addr, s.otherAddr, s.open, s.filtered, s.tested = verdict.Observed, other, verdict.Reached, filtered, true
+	return changed
 }
 
 // announce keeps the keeper's record current.
@@ -93,7 +109,8 @@ func (k *Keeper) publish(urgent bool) {
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	me.Proven = s.proof.holdsAt(k.Node, s.addr, s.open)
-	if k.accepting() == nil && k.Freshness.Synced() {
+	me.Filtered = s.filtered && !me.Proven
+	if k.canStore() && !me.Filtered && k.Freshness.Synced() {
 		_, me.Free = k.store.Usage()
 	}
 	// A roster's copy can be newer than this keeper's own, if its disk is old.
@@ -105,7 +122,8 @@ func (k *Keeper) publish(urgent bool) {
 	if old := s.record; old != nil && (known == nil || known.Version <= old.Version) {
 		age, pace := now-s.signed, k.Ticks(membership.PublishTicks(old.Count()))
 		switch {
-		case me.Addr != old.Addr, me.OtherAddr != old.OtherAddr, me.Open != old.Open, me.Proven != old.Proven, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
+		case me.Addr != old.Addr, me.OtherAddr != old.OtherAddr, me.Open != old.Open, me.Proven != old.Proven, me.Filtered != old.Filtered,
+			me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
 		case changes != s.changes && (urgent || age >= pace):
 		case age >= 2*pace && (me.Spare > 2*old.Spare || 2*me.Spare < old.Spare || me.Free/2 > old.Free):
 		case age >= min(max(10*pace, me.Tenure/8), maxRecordAge):

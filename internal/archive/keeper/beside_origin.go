@@ -26,5 +26,5 @@ func (k *Keeper) confirms(id store.ID) bool {
 	if own := k.Roster.Record(k.Self); own != nil {
 		me.Addr = own.Addr
 	}
-	return !k.Policy(false).BesideOrigin(&me) && k.pledge.Confirms(k.store, id)
+	return !k.Policy(false).BesideOrigin(&me) && !k.filtered() && k.pledge.Confirms(k.store, id)
 }

@@ -202,6 +202,7 @@ type Status struct {
 	Unmended      int   `json:"unmended"`       // those of them that are still damaged
 	Reachable     bool  `json:"reachable"`
 	Unreachable   bool  `json:"unreachable"` // tested, and found so
+	Filtered      bool  `json:"filtered"`    // that is because its router may let in only addresses that it has written to
 	DiskFull      bool  `json:"disk_full"`
 	DiskFailing   bool  `json:"disk_failing"` // a write failed for another reason
 	Outgrown      bool  `json:"outgrown"`     // the pledge has no room for the news of the catalogue
@@ -220,11 +221,13 @@ func (k *Keeper) Status() Status {
 	used, _ := k.store.Usage()
 	sound, unmended := k.store.Count()
 	open, tested := k.self.reach()
+	filtered := open && k.filtered()
 	unwritable, full := k.unwritable(), k.diskWasFull.Load()
 	return Status{
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(), Unmended: unmended,
-		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
+		Reachable: open && !filtered, Unreachable: tested && !open || filtered, Filtered: filtered,
+		DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
 		Outdated: k.MustUpgrade(), Outgrown: k.Gossip.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()) + k.Catalogue.Unreadable(),
 	}
 }
@@ -243,8 +246,12 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() || k.hung() || k.pledge.Limits().NoNewCopies {
+	if !k.canStore() || k.filtered() {
 		return store.ErrFull
 	}
 	return nil
+}
+
+func (k *Keeper) canStore() bool {
+	return !k.pledge.Retiring.Load() && !k.unwritable() && !k.hung() && !k.pledge.Limits().NoNewCopies
 }

@@ -31,17 +31,18 @@ func (k *Keeper) testReachability(ctx context.Context) {
 			continue
 		}
 		before := seen[observed.Addr.Addr().Is4()]
-		verdict, ok := k.probe(ctx, observed.By, before.IsValid() && before != observed.Addr)
+		verdict, by, ok := k.probe(ctx, observed.By, before.IsValid() && before != observed.Addr)
 		if !ok {
 			k.Sleep(ctx, 0.5)
 			continue
 		}
 		other, crowded := k.otherAddr(ctx, verdict.Observed.Addr())
-		k.self.mu.Lock()
-		changed := k.self.addr != verdict.Observed || k.self.otherAddr != other || k.self.open != verdict.Reached
-		k.self.addr, k.self.otherAddr, k.self.open, k.self.tested = verdict.Observed, other, verdict.Reached, true
-		k.self.mu.Unlock()
-		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached && !crowded {
+		filtered, announced := false, false
+		if verdict.Reached {
+			filtered, announced = k.tryRouterWhileServing(ctx, verdict, other, by)
+		}
+		changed := k.self.noteReach(verdict, other, filtered) || announced
+		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached && !crowded && !filtered {
 			due = k.Now() + retestTicks*k.Tick
 		}
 		if changed {
@@ -52,11 +53,30 @@ func (k *Keeper) testReachability(ctx context.Context) {
 	}
 }
 
+// tryRouterWhileServing is filtersByAddress, which can take some seconds. A keeper that others already know
+// announces itself meanwhile, so that fetchers find it if it has moved.
+func (k *Keeper) tryRouterWhileServing(ctx context.Context, verdict rpc.ProbeReply, other netip.AddrPort, by rpc.Contact) (filtered, announced bool) {
+	if k.Roster.Record(k.Self) == nil || k.Endpoint.Socket.Port() == 0 {
+		return k.filtersByAddress(ctx, verdict.Observed, by), false
+	}
+	trying, tried := context.WithCancel(ctx)
+	meanwhile := task.NewGroup(ctx)
+	meanwhile.Go(func() {
+		if announced = task.Sleep(trying, k.hedgeDelay()) && k.self.noteReach(verdict, other, k.lastFiltered(verdict.Observed)); announced {
+			k.announceNow(trying)
+		}
+	})
+	filtered = k.filtersByAddress(ctx, verdict.Observed, by)
+	tried()
+	meanwhile.Wait()
+	return filtered, announced
+}
+
 // probe asks other peers to connect to this keeper. One success is enough, and IPv4 is preferred because
 // not every fetcher has IPv6. The roster's addresses may all be out of date, so the observer, which has
 // just answered, is asked too. It is asked first if it saw this keeper's address change, and otherwise
 // only if nobody else has answered.
-func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (verdict rpc.ProbeReply, answered bool) {
+func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (verdict rpc.ProbeReply, by rpc.Contact, answered bool) {
 	probers := k.others(proberCount)
 	if len(probers) < proberCount {
 		probers = append(probers, k.Network.Origins()...)
@@ -86,11 +106,11 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		mu.Lock()
 		defer mu.Unlock()
 		if !verdict.Reached || reply.Reached && !verdict.Observed.Addr().Is4() {
-			verdict, answered = reply, true
+			verdict, by, answered = reply, prober, true
 		}
 		return verdict.Reached && verdict.Observed.Addr().Is4()
 	})
-	return verdict, answered
+	return verdict, by, answered
 }
 
 // otherAddr asks peers where they see this keeper in the address family that it is not known by, and whether it is open there.

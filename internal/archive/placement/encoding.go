@@ -7,7 +7,7 @@ import (
 )
 
 // A Keeper is encoded as the list of its fields, which is what saved rosters have. One with an OtherAddr is a pair of that list and the address.
-// One that is Proven has that as a third part.
+// One that is Proven or Filtered has a third part, which is true or false.
 type (
 	keeperFields Keeper
 	keeperPair   struct {
@@ -25,8 +25,8 @@ type (
 
 // MarshalCBOR encodes the keeper.
 func (k *Keeper) MarshalCBOR() ([]byte, error) {
-	if k.Proven {
-		return codec.Encode(keeperTriple{Fields: (*keeperFields)(k), OtherAddr: k.OtherAddr, Proven: true}), nil
+	if k.Proven || k.Filtered {
+		return codec.Encode(keeperTriple{Fields: (*keeperFields)(k), OtherAddr: k.OtherAddr, Proven: k.Proven}), nil
 	}
 	if k.OtherAddr.IsValid() {
 		return codec.Encode(keeperPair{Fields: (*keeperFields)(k), OtherAddr: k.OtherAddr}), nil
@@ -42,7 +42,7 @@ func (k *Keeper) UnmarshalCBOR(data []byte) error {
 	}
 	triple := keeperTriple{Fields: (*keeperFields)(k)}
 	if codec.Decode(data, &triple) == nil {
-		k.OtherAddr, k.Proven = triple.OtherAddr, triple.Proven
+		k.OtherAddr, k.Proven, k.Filtered = triple.OtherAddr, triple.Proven, !triple.Proven
 		return nil
 	}
 	pair := keeperPair{Fields: (*keeperFields)(k)}

@@ -36,6 +36,8 @@ type Keeper struct {
 	OtherAddr netip.AddrPort `cbor:"-" json:",omitzero"`
 	// Proven says that an address which the keeper had never written to has reached it. Otherwise a fetcher may need another peer to introduce it.
 	Proven bool `cbor:"-" json:",omitzero"`
+	// Filtered says that it is not Proven, and that its router may let in only addresses that it has written to. It serves, and is none of the copies.
+	Filtered bool `cbor:"-" json:",omitzero"`
 }
 
 // OpenInBoth reports whether a peer that has no route to Addr may call the keeper at OtherAddr.

@@ -154,7 +154,8 @@ type hostCount struct {
 	kinds          [store.HalfKinds]bool
 }
 
-func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t hostCount) {
+func count(holders []*Keeper, halves []Half, passes func(*Keeper) bool) (t hostCount) {
+	counts := func(k *Keeper) bool { return !k.Filtered && passes(k) }
 	hosts := Distinct(Only(holders, counts))
 	t.wholes = len(hosts)
 	for _, h := range halves {

@@ -11,7 +11,7 @@ import (
 func TestTheFirstThreeHoldersAreProvenIfAnyAreAndNobodyIsShutOut(t *testing.T) {
 	var keepers []*Keeper
 	for i := range byte(8) {
-		sent := &Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, i}), 7400), Machine: Machine{i}, Open: true, Quota: 1e9, Free: 1e9, Proven: i%3 == 0}
+		sent := &Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, i}), 7400), Machine: Machine{i}, Open: true, Quota: 1e9, Free: 1e9, Proven: i%3 == 0, Filtered: i == 7}
 		sent.Key[0] = i
 		k := new(Keeper)
 		if err := codec.Decode(codec.Encode(sent), k); err != nil || *k != *sent {

@@ -138,7 +138,7 @@ func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed
 	counts := map[*placement.Keeper]bool{}
 	s = Status{Surveyed: true, Takers: r.countTakers(present, answers), StationsHeld: r.holdsStations()}
 	for _, k := range present {
-		if answering, called := answers[rpc.To(k)]; (answering || !called) && k.Machine != r.Machine {
+		if answering, called := answers[rpc.To(k)]; (answering || !called) && k.Machine != r.Machine && !k.Filtered {
 			counts[k] = true
 			s.PledgedBytes, s.FreeBytes = s.PledgedBytes+min(k.Quota, 1<<50), s.FreeBytes+min(k.Free, 1<<50)
 		}

@@ -37,6 +37,8 @@ func (r *Registrar) countTakers(present []*placement.Keeper, answers map[rpc.Con
 			t.Silent++
 		case k.Machine == r.Machine:
 			t.SameHost++
+		case k.Filtered:
+			t.Unreachable++
 		case !placement.HasRoomForChunks(k):
 			t.Full++
 		default:

@@ -470,6 +470,8 @@ export const sentences = {
   "Until one does, it cannot answer joiners, and some viewers cannot use it.": "وإلى أن يصل، لا يستطيع الرد على المنضمين، ولا يستطيع بعض المشاهدين استخدامه.",
   "The test needs other viewers or relays.": "يحتاج الاختبار إلى مشاهدين أو مُرحِّلات أخرى.",
   "If this lasts while they are watching, open or forward UDP port {}.": "إذا استمر ذلك أثناء مشاهدتهم، فافتح منفذ UDP رقم {} أو أعد توجيهه.",
+  "This keeper's router may let in only computers that the keeper has written to, so its copies do not count and it is given nothing to keep.": "قد لا يسمح موجّه هذا الحافظ بالدخول إلا للحواسيب التي راسلها الحافظ، لذا لا تُحتسب نسخه ولا يُعطى شيئًا ليحفظه.",
+  "It counts as soon as a new viewer, keeper or station has reached it.": "سيُحتسب فور أن يصل إليه مشاهد أو حافظ جديد أو محطة جديدة.",
   "Nobody can fetch from this keeper, so it is given nothing to keep.": "لا يستطيع أحد الجلب من هذا الحافظ، لذا لا يُعطى شيئًا ليحفظه.",
   "Forward its UDP port on the router, or turn on UPnP or NAT-PMP there.": "أعد توجيه منفذ UDP الخاص به في الموجّه، أو فعّل فيه UPnP أو NAT-PMP.",
   "Other computers of this archive say that they run a later umbra, so this keeper's copies do not count.": "تقول حواسيب أخرى في هذا الأرشيف إنها تشغّل إصدارًا أحدث من umbra، لذا لا تُحتسب نسخ هذا الحافظ.",

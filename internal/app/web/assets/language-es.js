@@ -467,6 +467,8 @@ export const sentences = {
   "Until one does, it cannot answer joiners, and some viewers cannot use it.": "Hasta que llegue, no puede atender a quienes entran, y algunos espectadores no pueden usarlo.",
   "The test needs other viewers or relays.": "La prueba necesita otros espectadores o repetidores.",
   "If this lasts while they are watching, open or forward UDP port {}.": "Si esto sigue mientras los hay, abre o redirige el puerto UDP {}.",
+  "This keeper's router may let in only computers that the keeper has written to, so its copies do not count and it is given nothing to keep.": "Puede que el router de este custodio solo deje entrar a los equipos a los que él ha escrito, así que sus copias no cuentan y no se le da nada que guardar.",
+  "It counts as soon as a new viewer, keeper or station has reached it.": "Contará en cuanto lo alcance un nuevo espectador, custodio o estación.",
   "Nobody can fetch from this keeper, so it is given nothing to keep.": "Nadie puede descargar de este custodio, así que no se le da nada que guardar.",
   "Forward its UDP port on the router, or turn on UPnP or NAT-PMP there.": "Redirige su puerto UDP en el router, o activa allí UPnP o NAT-PMP.",
   "Other computers of this archive say that they run a later umbra, so this keeper's copies do not count.": "Otros equipos de este archivo dicen usar un umbra más reciente, así que las copias de este custodio no cuentan.",

@@ -467,6 +467,8 @@ export const sentences = {
   "Until one does, it cannot answer joiners, and some viewers cannot use it.": "D’ici là, il ne peut pas répondre aux arrivants, et certains spectateurs ne peuvent pas l’utiliser.",
   "The test needs other viewers or relays.": "Le test demande d’autres spectateurs ou relais.",
   "If this lasts while they are watching, open or forward UDP port {}.": "Si cela dure pendant qu’ils regardent, ouvrez ou redirigez le port UDP {}.",
+  "This keeper's router may let in only computers that the keeper has written to, so its copies do not count and it is given nothing to keep.": "Le routeur de ce gardien ne laisse peut-être entrer que les ordinateurs auxquels il a écrit. Ses copies ne comptent donc pas, et on ne lui confie rien.",
+  "It counts as soon as a new viewer, keeper or station has reached it.": "Il comptera dès qu’un nouveau spectateur, un nouveau gardien ou une nouvelle station l’aura joint.",
   "Nobody can fetch from this keeper, so it is given nothing to keep.": "Personne ne peut rien récupérer chez ce gardien, on ne lui confie donc rien.",
   "Forward its UDP port on the router, or turn on UPnP or NAT-PMP there.": "Redirigez son port UDP sur le routeur, ou activez-y UPnP ou NAT-PMP.",
   "Other computers of this archive say that they run a later umbra, so this keeper's copies do not count.": "D’autres ordinateurs de ces archives disent utiliser un umbra plus récent, les copies de ce gardien ne comptent donc pas.",
