@@ -3,6 +3,7 @@ package carriers
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -38,6 +39,37 @@ func TestKeepersOfOneHomeAreOneHostThoughEachIsKnownByAnotherKindOfAddress(t *te
 	}
 	startKeeper("in a third place", netmodel.IPv6, netmodel.Sharing{})
 	w.eventually("chunks to be archived", func() bool { return w.origin.now().Archive.Items > 0 })
+}
+
+func TestAKeeperWithOnlyIPv4AndOneWithOnlyIPv6AreNotTakenForTwoHosts(t *testing.T) {
+	first := fabric.AddressOf(0, 0)
+	w := newWorldIn(t, netmodel.Dual, 30, "--advertise", netip.AddrPortFrom(first.IP(), 7400).String(), "--advertise", netip.AddrPortFrom(first.InIPv6(), 7400).String())
+	startKeeper := func(name string, families netmodel.Family, sharing netmodel.Sharing) {
+		w.startProgram(name, line{uploadMbps: 20, families: families, sharing: sharing}, "keep", w.link.String(), "--keep", "200MB")
+	}
+	startKeeper("at home with IPv4", netmodel.IPv4, netmodel.Sharing{PerAddress: 2, PerLine: 2})
+	startKeeper("at home with IPv6", netmodel.IPv6, netmodel.Sharing{PerAddress: 2, PerLine: 2, Member: 1})
+	startKeeper("elsewhere", netmodel.IPv4, netmodel.Sharing{})
+	w.eventually("three keepers to be counted", func() bool {
+		origin := w.origin.now().Archive.Origin
+		return origin != nil && origin.Takers.Hosts+origin.Takers.OneFamily == 3
+	})
+	made := w.made.Load()
+	w.eventually("more chunks", func() bool { return w.made.Load() > made+3 })
+	if s := w.origin.now().Archive; s.Origin.Takers.Hosts != 2 || s.Items != 0 {
+		t.Fatalf("with keepers in two places, the origin counts %d hosts and has archived %d chunks", s.Origin.Takers.Hosts, s.Items)
+	}
+	startKeeper("in a third place", netmodel.IPv4, netmodel.Sharing{})
+	w.eventually("the waiting chunks to be archived", func() bool { return int64(w.origin.now().Archive.Items) > int64(made)+3 })
+	for i := range 4 { // most uploads begin with the keeper that adds no host
+		frame := filepath.Join(w.origin.dir, fmt.Sprint("frame", i))
+		must(t, os.WriteFile(frame, []byte(frame), 0o600))
+		must(t, os.Chtimes(frame, time.Time{}, time.Now().Add(-time.Hour)))
+		said := w.origin.command("archive", "add", "--json", "--data", filepath.Join(w.origin.dir, "data"), "--telescope", "east", frame)
+		if !bytes.Contains(said, []byte(`"archived"`)) {
+			t.Errorf("add says %s", said)
+		}
+	}
 }
 
 // command runs umbra on the peer's host, and returns what it printed.

@@ -210,6 +210,7 @@ func fewHosts(t registrar.Takers) health.Warning {
 		text, advice string
 	}{
 		{t.SameHost, "that share a computer or an internet connection with another keeper or the origin", ""},
+		{t.OneFamily, "that have only IPv4 or only IPv6, and so may share a home with one that has only the other", "Or give such a keeper both kinds of address."},
 		{t.Silent, "that have stopped answering", "If they are running, check the origin's internet connection."},
 		{t.Full, "that are full", "Or have the full ones lend more disk."},
 		{t.Unreachable, "that others cannot connect to", "Or have their owners forward the keeper's UDP port on the router."},

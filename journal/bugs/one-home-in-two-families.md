@@ -14,13 +14,19 @@ Two keepers that are known by the same kind of address are compared as before. C
 
 A record without the address has the bytes that it always had, so saved rosters open unchanged.
 
-**What is left.** Nothing can tell that a keeper with only IPv4 and one with only IPv6 are in one home.
+**What that left.** Nothing can tell that a keeper with only IPv4 and one with only IPv6 are in one home.
 A trial assumed the worst: `Distinct` counted only the larger of those two groups. TestAHomeWithAKeeperInEachAddressFamilyIsOneHost then saw two hosts, and three tests of address families on real processes still passed. Reading its callers showed why it could not stay:
 
 - Searches and a restored origin use the same count to decide that too few hosts are silent to hide a file. They need the highest possible count, since earlier files may rest on just such a trio. With the lowest, a short list would be called whole.
 - An upload chooses its keepers pair by pair, with `SameHost`. It would go on choosing trios that the origin refuses.
 
 A cure needs a lowest and a highest count, a choice between them at each of about 40 callers, and uploads that choose by the lowest. Two homes with only IPv4 and one with only IPv6 could then archive nothing.
+
+**The second fix** is that cure. `Distinct` is the highest count, and `Apart` the lowest: it leaves out the smaller of the two groups with one family.
+Acks, uploads, repair, deletion, the console and `verify` use `Apart`. Searches, restored origins and the rules for decisions keep `Distinct`, on both the side that tells and the side that asks.
+An upload whose three holders are not known to be apart adds a fourth or a fifth, and its entry names the three that are. Private and loopback addresses are left as they were, since there each computer is a host.
+TestAHomeWithAKeeperInEachAddressFamilyIsOneHost, and TestAKeeperWithOnlyIPv4AndOneWithOnlyIPv6AreNotTakenForTwoHosts on real processes, fail without it.
+Its cost is that two homes with only IPv4 and one with only IPv6 archive nothing, and the console says why. Where both groups are large, a file can take up to nine copies in place of five.
 
 **Tests.** TestKeepersOfOneHomeAreOneHostThoughEachIsKnownByAnotherKindOfAddress runs real processes. Without the fix the origin counts three hosts and archives chunks.
 TestTheOtherAddressJoinsOnlyKeepersThatAreKnownByDifferentKindsOrOpenThere and TestAKeeperIsReadBackWithOrWithoutItsOtherAddress cover the rule and the record.

@@ -54,7 +54,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 
 // askUnclaimed asks the other keepers about the shelves that seem to lack a quorum. A keeper with many shelves takes minutes to claim a new one.
 func (f *Fetcher) askUnclaimed(ctx context.Context, census CopyCount, asked map[rpc.Contact][]store.ID, shelves map[store.ID]bool, deep bool) {
-	maps.DeleteFunc(shelves, func(id store.ID, _ bool) bool { return len(placement.Distinct(census[id])) >= placement.Quorum })
+	maps.DeleteFunc(shelves, func(id store.ID, _ bool) bool { return len(placement.Apart(census[id])) >= placement.Quorum })
 	if len(shelves) == 0 || f.Index == nil {
 		return
 	}
@@ -133,7 +133,7 @@ func isVerdict(err error) bool { return rpc.IsAnswer(err) && !errors.Is(err, rpc
 // hold any of its shelves.
 func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.Keeper) {
 	for i, s := range item.Entry.Shelves {
-		if count := len(placement.Distinct(c[s.ID])); i == 0 || count < hosts {
+		if count := len(placement.Apart(c[s.ID])); i == 0 || count < hosts {
 			hosts = count
 		}
 		for _, k := range c[s.ID] {

@@ -105,11 +105,11 @@ func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt,
 	var tried []*placement.Keeper
 	// Holders that fail the full proof are replaced, once.
 	for range 2 {
-		holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: slices.Concat(tried, halfKeepers)})...)
+		holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: wanted - len(placement.Apart(holders)), Seeds: holders, Avoid: slices.Concat(tried, halfKeepers)})...)
 		if !surplus && len(halfKeepers) > 0 { // their hosts are used only for a quorum
-			holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: placement.Quorum - len(placement.Distinct(holders)), Seeds: holders, Avoid: tried})...)
+			holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: placement.Quorum - len(placement.Apart(holders)), Seeds: holders, Avoid: tried})...)
 		}
-		if len(placement.Distinct(holders)) < placement.Quorum {
+		if len(placement.Apart(holders)) < placement.Quorum {
 			return // deletion is impossible, so do not make the others read their copies
 		}
 		proved := k.collectProofs(ctx, attempt, s, holders, len(holders))
@@ -169,7 +169,7 @@ func (k *repairer) collectProofs(ctx context.Context, attempt *deletion.Attempt,
 // checkUntilEnough tests keepers in order, as many at once as are missing, until those
 // that pass are on so many hosts. It returns those that passed.
 func checkUntilEnough(ctx context.Context, keepers []*placement.Keeper, hosts int, test func(*placement.Keeper) error) (passed []*placement.Keeper) {
-	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(placement.Distinct(passed)) {
+	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(placement.Apart(passed)) {
 		batch := keepers[:min(missing, len(keepers))]
 		keepers = keepers[len(batch):]
 		errs := make([]error, len(batch))

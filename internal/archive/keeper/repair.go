@@ -34,7 +34,7 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job upload.Upload) []*
 	}
 	added, _ := k.uploader.Run(ctx, job)
 	job.Seeds = slices.Concat(job.Seeds, added)
-	job.Want = min(job.Want-len(added), placement.Quorum-len(placement.Distinct(job.Seeds)))
+	job.Want = min(job.Want-len(added), placement.Quorum-len(placement.Apart(job.Seeds)))
 	if job.Want > 0 && len(job.Candidates) < len(s.present) {
 		job.Prefer, job.Candidates, job.Displace = nil, s.present, true
 		more, _ := k.uploader.Run(ctx, job)

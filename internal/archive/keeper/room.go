@@ -45,7 +45,7 @@ func (k *Keeper) belowQuorumWithout(ctx context.Context, sender identity.Key, id
 		}
 		return nil
 	})
-	return len(placement.Distinct(staying)) < placement.Quorum
+	return len(placement.Apart(staying)) < placement.Quorum
 }
 
 // noteUploader remembers who has sent a shelf that no entry lists yet.

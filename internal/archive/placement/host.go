@@ -98,7 +98,7 @@ func OnHostOf(k *Keeper, others []*Keeper) bool {
 }
 
 // Distinct returns the first keeper of each host. If A shares a host with B, and B with C, all three count
-// as one.
+// as one. These are the most hosts that there can be. Whether copies are safe is decided by Apart.
 func Distinct(keepers []*Keeper) []*Keeper {
 	firsts := make([]*Keeper, 0, len(keepers))
 	seen := make([]bool, len(keepers))
@@ -120,7 +120,27 @@ func Distinct(keepers []*Keeper) []*Keeper {
 	return firsts
 }
 
-// CountHosts is a quick count of the keepers' hosts, which stops at most.
+// Apart returns one keeper of each host that is known to differ from all the others. A keeper with only IPv4
+// and one with only IPv6 may be in one home, so the smaller of those two groups is left out.
+func Apart(keepers []*Keeper) []*Keeper { return knownApart(Distinct(keepers)) }
+
+func knownApart(hosts []*Keeper) []*Keeper {
+	oneFamily := func(k *Keeper) bool { return !k.OtherAddr.IsValid() && wire.ScopeOf(k.Addr.Addr()) == wire.Public }
+	var only4, only6 int
+	for _, k := range hosts {
+		if oneFamily(k) && k.Addr.Addr().Is4() {
+			only4++
+		} else if oneFamily(k) {
+			only6++
+		}
+	}
+	if only4 == 0 || only6 == 0 {
+		return hosts
+	}
+	return Only(hosts, func(k *Keeper) bool { return !oneFamily(k) || k.Addr.Addr().Is4() == (only4 >= only6) })
+}
+
+// CountHosts is a quick count of the keepers' Distinct hosts, which stops at most.
 func CountHosts(keepers []*Keeper, most int) int {
 	var hosts []*Keeper
 	for _, k := range keepers {

@@ -157,7 +157,7 @@ type hostCount struct {
 func count(holders []*Keeper, halves []Half, passes func(*Keeper) bool) (t hostCount) {
 	counts := func(k *Keeper) bool { return !k.Filtered && passes(k) }
 	hosts := Distinct(Only(holders, counts))
-	t.wholes = len(hosts)
+	t.wholes = len(knownApart(hosts))
 	for _, h := range halves {
 		if counts(h.Keeper) && !t.kinds[h.Kind] && !OnHostOf(h.Keeper, hosts) {
 			t.halves, t.kinds[h.Kind], hosts = t.halves+1, true, append(hosts, h.Keeper)

@@ -252,7 +252,7 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 				holders[i] = append(holders[i], k)
 			}
 		}
-		holders[i] = placement.Distinct(holders[i])
+		holders[i] = placement.Apart(holders[i])
 	}
 	return holders
 }

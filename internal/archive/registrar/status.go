@@ -148,7 +148,7 @@ func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed
 	byHosts := make([][]store.ShortID, placement.Quorum)
 	need := map[rpc.Contact]int{}
 	for i, claimants := range holders {
-		apart := placement.Distinct(placement.Only(claimants, counted))
+		apart := placement.Apart(placement.Only(claimants, counted))
 		hosts := len(apart)
 		if hosts < placement.Quorum {
 			s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])

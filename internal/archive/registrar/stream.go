@@ -191,7 +191,7 @@ func (t *chunkRound) answered(k *placement.Keeper) {
 	if t.entry != nil {
 		return
 	}
-	if hosts := placement.Distinct(t.acked); len(hosts) >= placement.Quorum {
+	if hosts := placement.Apart(t.acked); len(hosts) >= placement.Quorum {
 		t.entry = &catalogue.Entry{
 			Telescope: catalogue.Stream, Files: []catalogue.File{t.item.File},
 			Shelves: []catalogue.Shelf{{ID: t.manifest.ID(), Size: t.manifest.Size()}},
@@ -244,7 +244,7 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 	}
 	present, _ := s.View(nil)
 	roomy := placement.Only(present, func(k *placement.Keeper) bool { return k.Free > 0 && k.Machine != s.Machine })
-	if len(placement.Distinct(roomy[:min(len(roomy), 64)])) < placement.Quorum && !s.Closed() {
+	if len(placement.Apart(roomy[:min(len(roomy), 64)])) < placement.Quorum && !s.Closed() {
 		return "", false
 	}
 	return s.spool.next()

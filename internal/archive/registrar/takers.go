@@ -21,6 +21,7 @@ const (
 type Takers struct {
 	Hosts       int `json:"hosts"`       // that can; archiving needs three
 	SameHost    int `json:"same_host"`   // share a host with one of those, or run on the origin's machine
+	OneFamily   int `json:"one_family"`  // have only IPv4 or only IPv6, and may share a host with one that has only the other
 	Full        int `json:"full"`        // have no room
 	Unreachable int `json:"unreachable"` // accept no connection from strangers
 	Silent      int `json:"silent"`      // were there a moment ago, and do not answer now
@@ -57,11 +58,13 @@ func (r *Registrar) countTakers(present []*placement.Keeper, answers map[rpc.Con
 		}
 	}
 	compared := able[:min(len(able), maxCompared)]
-	shared := len(compared) - len(placement.Distinct(compared))
-	t.Hosts, t.SameHost = len(able)-shared, t.SameHost+shared
+	distinct := len(placement.Distinct(compared))
+	shared := len(compared) - distinct
+	t.OneFamily = distinct - len(placement.Apart(compared))
+	t.Hosts, t.SameHost = len(able)-shared-t.OneFamily, t.SameHost+shared
 	// Of a large roster only some are called. If hardly any of those answers, the others are not taken on trust.
 	answering := placement.Only(present, func(k *placement.Keeper) bool { return answers[rpc.To(k)] })
-	if hosts := len(placement.Distinct(answering)); t.Silent > 0 && hosts < placement.Quorum {
+	if hosts := len(placement.Apart(answering)); t.Silent > 0 && hosts < placement.Quorum {
 		t.Hosts = min(t.Hosts, hosts)
 	}
 	return t

@@ -73,7 +73,7 @@ func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client
 			named := placement.Only(copies[shelf.ID], func(k *placement.Keeper) bool {
 				return slices.ContainsFunc(shelf.Holders, func(h catalogue.Holder) bool { return h.Key == k.Key })
 			})
-			hosts := placement.Distinct(slices.Concat(named, copies[shelf.ID]))
+			hosts := placement.Apart(slices.Concat(named, copies[shelf.ID]))
 			shelf.Holders = nil
 			for _, k := range hosts[:min(len(hosts), placement.Quorum)] {
 				shelf.Holders = append(shelf.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})

@@ -76,6 +76,8 @@ func (l *PendingShelf) wait(reason error) {
 	}
 }
 
+func (l *PendingShelf) hostsMissing() int { return placement.Quorum - len(placement.Apart(l.holders)) }
+
 // IsFinal reports whether trying again cannot help.
 func IsFinal(err error) bool {
 	_, source := errors.AsType[SourceError](err)
@@ -140,7 +142,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		refused, busy := false, false
 		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: progress, Pacer: l.Pacer,
-			Want: placement.Quorum - len(l.holders), Seeds: l.holders, Displace: true,
+			Want: l.hostsMissing(), Seeds: l.holders, Displace: true,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Renew: func(ctx context.Context) []*placement.Keeper {
 				sample, _, _ := d.keepers(ctx, l.Manifest.ID(), true)
@@ -156,6 +158,9 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		if l.holders = append(l.holders, added...); len(added) > 0 {
 			deadline = task.Now(ctx).Add(d.Timeout)
 		}
+		if err == nil && l.hostsMissing() > 0 {
+			continue // some of the holders are not known to be apart
+		}
 		if !errors.Is(err, ErrTooFew) {
 			return err
 		}
@@ -169,7 +174,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 				return err
 			}
 		}
-		err = fmt.Errorf("%w: %d of the %d hosts needed have it", err, len(l.holders), placement.Quorum)
+		err = fmt.Errorf("%w: %d of the %d hosts needed have it", err, placement.Quorum-l.hostsMissing(), placement.Quorum)
 		switch {
 		case lookup != nil && len(sample) == 0:
 			err = lookup
@@ -197,7 +202,7 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending [
 		entry.Shelves = nil
 		for _, l := range pending {
 			s := catalogue.Shelf{ID: l.Manifest.ID(), Size: l.Manifest.Size()}
-			for _, k := range l.holders {
+			for _, k := range placement.Apart(l.holders) {
 				s.Holders = append(s.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
 			}
 			entry.Shelves = append(entry.Shelves, s)
@@ -239,7 +244,7 @@ func (d *Depositor) replace(ctx context.Context, pending []*PendingShelf, counte
 			l.refused = append(l.refused, k)
 			return true
 		})
-		if len(l.holders) < placement.Quorum {
+		if l.hostsMissing() > 0 {
 			group.Try(func() error { return d.Place(ctx, l) })
 		}
 	}

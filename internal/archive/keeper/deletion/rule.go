@@ -76,5 +76,5 @@ func Allows(c Case) bool {
 			return true // the half has a successor on a host of its own
 		}
 	}
-	return len(placement.Distinct(wholes)) >= max(c.Hosts, placement.Quorum)
+	return len(placement.Apart(wholes)) >= max(c.Hosts, placement.Quorum)
 }
