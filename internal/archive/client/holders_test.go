@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -42,13 +43,22 @@ type standIn struct {
 	contact  rpc.Contact
 	busy     atomic.Bool
 	scrubbed func()
+	// crowded leaves room in its queue only for small packets.
+	crowded atomic.Bool
+}
+
+func (s *standIn) WriteTo(p []byte, to net.Addr) (int, error) {
+	if s.crowded.Load() && len(p) > 300 {
+		return len(p), nil
+	}
+	return s.Host.WriteTo(p, to)
 }
 
 func newHolders(t *testing.T, count int, upload unit.Rate) *holders {
 	h := &holders{t: t, shelves: map[store.ID][]byte{}}
 	for range count {
 		s := &standIn{Host: h.network.Add(0, upload), scrubbed: func() {}}
-		endpoint := h.endpoint(s.Host)
+		endpoint := h.endpoint(s, false)
 		s.contact, h.all = rpc.Contact{Key: identity.KeyOf(endpoint.Key), Addr: s.Addr}, append(h.all, s)
 		serve, err := endpoint.Listen(h.mux(s), nil)
 		if err != nil {
@@ -95,10 +105,11 @@ func (h *holders) mux(s *standIn) *rpc.Mux {
 	return mux
 }
 
-func (h *holders) endpoint(host *memnet.Host) *rpc.Endpoint {
+func (h *holders) endpoint(host net.PacketConn, isClient bool) *rpc.Endpoint {
 	_, key, _ := ed25519.GenerateKey(nil)
 	transport := &quic.Transport{Conn: host}
-	e, err := rpc.NewEndpoint(rpc.Config{Socket: rpc.QUIC{Transport: transport}, Key: key, Linger: 8 * time.Second, Allowed: func(netip.AddrPort) bool { return true }})
+	e, err := rpc.NewEndpoint(rpc.Config{Socket: rpc.QUIC{Transport: transport}, Key: key, Linger: 8 * time.Second, Introduced: isClient,
+		Allowed: func(netip.AddrPort) bool { return true }})
 	if err != nil {
 		h.t.Fatal(err)
 	}
@@ -141,7 +152,7 @@ func (noGossip) Locate(_ context.Context, ids []store.ShortID, _ int) ([]*placem
 // fetcher returns a client behind a line, and that line.
 func (h *holders) fetcher(download unit.Rate) (*Fetcher, *memnet.Host) {
 	host := h.network.Add(download, 0)
-	return &Fetcher{Endpoint: h.endpoint(host), Index: noGossip{h}}, host
+	return &Fetcher{Endpoint: h.endpoint(host, true), Index: noGossip{h}}, host
 }
 
 // get downloads all the items for at most so long. It returns how many are on the disk, and the failures before the end.

@@ -112,11 +112,12 @@ func (s *Source) waited(now time.Time) time.Duration {
 }
 
 // patienceNow is how long the shelf may wait. A holder that takes connections, on which calls then time out,
-// is there behind an overloaded line. So may one be that crawled and is now silent. A fetch that waits at all waits for it as for a busy one.
+// is there behind an overloaded line. So may one be that crawled, and is now silent or breaks calls off. A fetch that waits at all waits for it as for a busy one.
 func (s *Source) patienceNow() time.Duration {
 	if s.patience > 0 && slices.ContainsFunc(s.knownHolders(), func(h *holder) bool {
 		failure, ok := errors.AsType[net.Error](h.failure)
-		return ok && failure.Timeout() || errors.Is(h.failure, rpc.ErrUnreachable) && s.fetcher.outages.of(h.contact).crawls()
+		brokeOff := h.failure != nil && !isVerdict(h.failure) && !errors.Is(h.failure, errWrongBytes)
+		return ok && failure.Timeout() || brokeOff && s.fetcher.outages.of(h.contact).crawls()
 	}) {
 		return maxBusyWait
 	}

@@ -39,7 +39,8 @@ type Config struct {
 	Linger time.Duration
 	// Upload, if set, gives the rate at which this endpoint may send, or 0 if that is unknown.
 	Upload func() unit.Rate
-	// Introduced says that a dial which gets no answer asks other peers for an introduction, and tries OtherAddr too. A test of reach must not.
+	// Introduced says that a dial which gets no answer asks other peers for an introduction, and tries OtherAddr too.
+	// One that gets only part of an answer fails with ErrBusy. A test of reach must do none of that.
 	Introduced bool
 	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)
@@ -71,6 +72,7 @@ type Endpoint struct {
 	dialled uint64
 	met     []Contact
 	reached []Contact
+	faint   map[netip.AddrPort]time.Time // see busyIfFaint
 }
 
 // NewEndpoint sends nothing yet.
@@ -79,11 +81,14 @@ func NewEndpoint(cfg Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}, dialTurn: make(chan struct{}, 1)}
+	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}, faint: map[netip.AddrPort]time.Time{}, dialTurn: make(chan struct{}, 1)}
 	if socket, real := cfg.Socket.(QUIC); real {
 		e.tcp = socket.TCP
 	}
 	e.life, e.stop = context.WithCancel(e.Env.Background())
+	if cfg.Introduced {
+		e.life = context.WithValue(e.life, notesFaintKey{}, true)
+	}
 	return e, nil
 }
 

@@ -156,6 +156,7 @@ func (e *Endpoint) hangUp(l *pooledConn) {
 
 func (e *Endpoint) dial(to Contact, l *pooledConn) {
 	conn, err := e.dialRouted(to)
+	err = e.busyIfFaint(to, err)
 	drop := func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()

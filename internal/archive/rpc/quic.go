@@ -126,11 +126,15 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	config := self.dialling(to.Key)
 	settings := quicConfig(clientWindow)
 	settings.KeepAlivePeriod = KeepAlive
+	var heard arrivals
+	if ctx.Value(notesFaintKey{}) != nil {
+		settings.Tracer = heard.trace
+	}
 	conn, err := q.Transport.Dial(ctx, net.UDPAddrFromAddrPort(to.Addr), config, settings)
 	if refusal, ok := errors.AsType[*quic.TransportError](err); ok && (refusal.ErrorCode == quic.ConnectionRefused || refusal.Remote && refusal.ErrorCode == refusedLate) {
 		return nil, ErrBusy
 	} else if err != nil {
-		return nil, err
+		return nil, heard.explain(err)
 	}
 	state := conn.ConnectionState().TLS
 	key, _ := keyIn(state) // the handshake has checked it
