@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/app/sender"
+	"umbra/internal/app/sender/spool"
 	"umbra/internal/archive"
 )
 
@@ -76,6 +77,23 @@ func TestASenderThatHoldsNothingSaysSoWhenItIsRunAgain(t *testing.T) {
 		t.Errorf("with its line down, the sender says: %s", again.stderr.String())
 	}
 	line.down.Store(false)
+	if again := send("off"); again.wait() != 0 {
+		t.Errorf("the sender failed: %s", again.stderr.String())
+	}
+	eventually(t, "the origin to wait for nobody", func() bool { return !origin.isOwed() })
+}
+
+func TestASenderWhoseTapesWereDeletedSaysThatItHoldsNothing(t *testing.T) {
+	t.Parallel()
+	origin, folder := startOrigin(t), t.TempDir()
+	send := func(rtmp string) *node {
+		return startNode(t, umbra(t, "send", origin.Link, "--key", keyIn(origin.RTMPURL), "--json", "--data", folder, "--rtmp", rtmp))
+	}
+	first := send(anyPort)
+	eventually(t, "the origin to hear the sender", origin.hasHeardSender)
+	first.kill()
+	eventually(t, "the origin to wait for the sender", origin.isOwed)
+	must(t, os.RemoveAll(filepath.Join(folder, spool.Folder)))
 	if again := send("off"); again.wait() != 0 {
 		t.Errorf("the sender failed: %s", again.stderr.String())
 	}

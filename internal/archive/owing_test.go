@@ -121,6 +121,26 @@ func TestAnUploadUnderWayKeepsTheArchiveOpen(t *testing.T) {
 	s.await("it is closed once the same command has finished", func() bool { return s.closeArchive() == nil })
 }
 
+func TestAnAddAtTheOriginUnderARevokedNameKeepsTheArchiveOpen(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitAdmin(s.origin)
+	s.authority()
+	must(t, s.revokeOnThreeKeepers())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"video": noise(16 << 20)})}, Receipt: t.TempDir() + "/receipt", MaxUpload: unit.Mbps}
+	ended := make(chan error, 1)
+	go func() { ended <- archive.AddAtOrigin(ctx, s.origin.cfg.Dir, job, ignore) }()
+	s.await("the origin waits for the add", func() bool { return len(s.origin.origin.Status().Origin.Owing) > 0 })
+	s.origin.wantOwed(archive.Curation{}, `the station of "east"`)
+	stop()
+	<-ended
+	s.origin.wantOwed(archive.Curation{}, `the station of "east"`)
+	job.MaxUpload = 0
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, ignore))
+	s.await("it is closed once the same command has finished", func() bool { return s.closeArchive() == nil })
+}
+
 func TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.awaitAdmin(s.origin)

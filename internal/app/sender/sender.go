@@ -76,8 +76,11 @@ type Config struct {
 
 // lacksSource reports whether there is no encoder, and no sender has used the folder. Whatever is owed is then elsewhere.
 func (cfg Config) lacksSource() bool {
-	_, err := os.Stat(filepath.Join(cfg.Data, spool.Folder))
-	return errors.Is(err, fs.ErrNotExist) && cfg.RTMP == "" && cfg.SRT == "" && cfg.Stdin == nil
+	lacks := func(name string) bool {
+		_, err := os.Stat(filepath.Join(cfg.Data, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return lacks(spool.Folder) && lacks(folderIDFile) && cfg.RTMP == "" && cfg.SRT == "" && cfg.Stdin == nil
 }
 
 type sender struct {

@@ -148,7 +148,7 @@ func (s *sender) verdict(held spool.Status) error {
 	}
 	if held.Unconfirmed > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not wanted by one origin, but the other may have had it on air: run 'umbra send' again once the two have met, "+
-			"or delete %s if that one is gone for good and nothing else is owed", held.Unconfirmed, filepath.Join(s.cfg.Data, spool.Folder)))
+			"or delete %s if that one is gone for good and nothing else is owed, and then run this again", held.Unconfirmed, filepath.Join(s.cfg.Data, spool.Folder)))
 	}
 	if owed := held.Seconds - held.Unconfirmed; owed > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not archived yet, and waits in %s: run 'umbra send' again to deliver it", owed, s.cfg.Data))

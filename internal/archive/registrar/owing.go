@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"umbra/internal/archive/rpc"
@@ -91,6 +92,17 @@ func (r *Registrar) hearStation(word rpc.Debt) (err error) {
 	return err
 }
 
+// afterRevocation follows the telescope in the debt of an add that the origin itself has run under a revoked name. No station's name has it.
+const afterRevocation = "/"
+
+// hearOwnAdd is hearStation for the operator's files, which are still wanted.
+func (r *Registrar) hearOwnAdd(word rpc.Debt) error {
+	if r.Catalogue.Revoked(word.Telescope) {
+		word.Telescope += afterRevocation
+	}
+	return r.hearStation(word)
+}
+
 func (r *Registrar) serveDebts() {
 	rpc.ReportAdding.Handle(r.Mux, func(_ context.Context, from rpc.Contact, report rpc.AddingReport) (_ rpc.None, err error) {
 		if report.Debt.Telescope, err = r.Catalogue.Admit(report.Grant, from.Key); err != nil {
@@ -155,7 +167,7 @@ func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 		case !d.Station:
 			list = append(list, Debtor{SenderKind, d.Telescope, d.Left, !r.hears(d)})
 		case !isForgotten(d.Debt):
-			list = append(list, Debtor{StationKind, d.Telescope, d.Left, !r.hears(d)})
+			list = append(list, Debtor{StationKind, strings.TrimSuffix(d.Telescope, afterRevocation), d.Left, !r.hears(d)})
 		default:
 			forgotten = Debtor{Kind: ForgottenKind, Silent: forgotten.Silent || d.Run&unwatchedRun != 0}
 		}
