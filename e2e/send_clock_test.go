@@ -118,3 +118,96 @@ func TestTheArchiveSaysThatARecordingsClockWasNeverCompared(t *testing.T) {
 		}
 	}
 }
+
+// The origin's clock is ahead when the operator decides, and right after a restart. A sender's clip is offered only when those dates have come again.
+func TestADecisionFromBeforeARestartIsPastThoughItsDateComesAgain(t *testing.T) {
+	labPath := buildLab(t)
+	t.Parallel()
+	const ahead, seconds = 15 * time.Second, 3
+	for _, decision := range []string{"cut", "end"} {
+		t.Run(decision, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t, "--telescope", "east,west")
+			startKeepers(t, origin, 3)
+			restart := func(skew time.Duration) {
+				origin.stop()
+				origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%v}`, skew.Seconds()))
+				origin = origin.startAgain()
+			}
+			cutTo := func(telescope int, name string) {
+				camera := numberedCamera(t, 0, origin.Telescopes[telescope].RTMPURL)
+				eventually(t, "a cut to "+name, func() bool {
+					code, _ := post(t, origin.HTTP+"/control/cut", origin.Token, strings.NewReader(fmt.Sprintf(`{"name":%q}`, name)))
+					return code == 204
+				})
+				camera.stop()
+			}
+			clip := numberedClip(t, t.TempDir(), 5000, seconds)
+			if decision == "cut" {
+				cutTo(0, "east")
+			}
+			restart(ahead)
+			var first time.Time
+			if decision == "cut" {
+				cutTo(1, "west")
+			} else {
+				origin.control("end", "", 204)
+				first = time.Now().Add(ahead)
+				time.Sleep((seconds + 4) * time.Second)
+				origin.control("reopen", "", 204)
+			}
+			last := time.Now().Add(ahead)
+			restart(0)
+
+			line := newDroppingLine(t, origin)
+			site := startNode(t, umbra(t, "send", line.link, "--key", origin.Telescopes[1].RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+			awaitSender(site.process, sender.NoEncoder)
+			time.Sleep(max(time.Second, time.Until(first)))
+			line.down.Store(true)
+			start(t, ffmpeg(t, "-re -i "+clip+" -c copy -f flv "+site.RTMPURL)).wait()
+			time.Sleep(max(8*time.Second, time.Until(last))) // so that it is too late for viewers
+			line.down.Store(false)
+			eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
+			if code := site.stop(); code != 0 {
+				t.Errorf("the sender exited with %d", code)
+			}
+			if got := stretchesOf(exportedNumbers(t, origin.Link, "--telescope", "west")); !slices.Contains(got, stretch{5000, 5000 + seconds*clipFPS - 1}) {
+				t.Errorf("the export has the frames %v", got)
+			}
+		})
+	}
+}
+
+// East was on air until the cut to west, whose line was down. The origin's clock after its restart has never met the former one.
+func TestLateSecondsKeepTheirPlaceThoughTheOriginRestartsWithASlowClock(t *testing.T) {
+	labPath := buildLab(t)
+	t.Parallel()
+	for _, skewS := range []int{-3, -15, -3600} {
+		t.Run(fmt.Sprint(skewS), func(t *testing.T) {
+			t.Parallel()
+			const seconds = 3
+			origin := startOrigin(t, "--telescope", "east,west")
+			startKeepers(t, origin, 3)
+			line, clip := newDroppingLine(t, origin), numberedClip(t, t.TempDir(), 5000, seconds)
+			site := startNode(t, umbra(t, "send", line.link, "--key", origin.Telescopes[1].RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+			awaitSender(site.process, sender.NoEncoder)
+			start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 0, 2*seconds)+" -c copy -f flv "+origin.Telescopes[0].RTMPURL)).wait()
+			eventually(t, "east's clip to be archived", func() bool {
+				listed, _ := umbra(t, "archive", "ls", origin.Link, "--telescope", "stream", "--json").Output()
+				return strings.Count(string(listed), `"seq"`) >= 2*seconds
+			})
+			line.down.Store(true)
+			origin.stop()
+			start(t, ffmpeg(t, "-re -i "+clip+" -c copy -f flv "+site.RTMPURL)).wait()
+			time.Sleep(8 * time.Second) // so that it is too late for viewers
+			origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%d}`, skewS))
+			origin.startAgain()
+			line.down.Store(false)
+			eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
+			want := []stretch{{0, 2*seconds*clipFPS - 1}, {5000, 5000 + seconds*clipFPS - 1}}
+			if got := stretchesOf(exportedNumbers(t, origin.Link)); !slices.Equal(got, want) {
+				t.Errorf("the export has the frames %v", got)
+			}
+		})
+	}
+}

@@ -26,7 +26,7 @@ func TestAnOriginSignsASendersLateSecondsUnlessTheyAreFromOffAir(t *testing.T) {
 		var signed []uint32
 		for n := range uint32(7) {
 			st := slicer.Start{Made: dropped.Add(time.Duration(n) * time.Second), Sent: sent.ID{Tape: 9, Number: n + 1}}
-			if c := o.node.SignLate(w.now, st, 900*time.Millisecond, []byte("late")); c != nil && c.Flags&chunk.Unseen != 0 {
+			if c := o.node.SignLate(w.now, st, sent.FormerClock{}, 900*time.Millisecond, []byte("late")); c != nil && c.Flags&chunk.Unseen != 0 {
 				signed = append(signed, chain.RecordOf(c.Link).Tape.Second(c.Seq).Number)
 			}
 		}

@@ -15,4 +15,4 @@ A sender whose computer has restarted now names its tape's clock too, so the ori
 
 **Cost.** Each choice takes a second decision in the log.
 
-**What stays unknown.** If a clock is set back across a restart, and a second is offered only after the clock has made up that time, a cut from before the setting can seem to come after it. The sender keeps that second in `not-wanted/`.
+A later fix covers [a clock that has made up the time](dates-that-come-again.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The sender dated those seconds by the former clock, and the origin had moved the break to the new one.
 
-**Fix.** The sender names the former clock and gives the step. The origin judges on that clock, and signs the second with its new date if the two clocks have met.
+**Fix.** The sender names the former clock and gives the step. The origin judges on that clock, and signs the second with its new date if the two clocks have met. It [now does so in any case](late-seconds-on-a-slow-clock.md).
 
 **Other options.** Calling all those seconds undated would have kept the whole drop out of the archive after any earlier end.
 

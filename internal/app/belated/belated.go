@@ -38,6 +38,8 @@ const (
 type Archive struct {
 	Peer *peer.Peer
 	Keep *archive.Origin
+	// KnownSince is that of director.Director.
+	KnownSince func(choice decision.Key) (time.Time, bool)
 }
 
 // Fates implements sent.Archive.
@@ -67,8 +69,7 @@ func (a Archive) AddLate(s sent.Second, data []byte) error {
 			if s.Delay == sent.AtSource {
 				start.Made, start.Lead = j.offAir.DateOnAir(start.Made, start.Made.Add(s.Late)), 0
 			}
-			start.Made = min(start.Made.Add(j.signedLater(s)), j.node.Date(j.local)) // a clock may have been set back, and no chunk is from the future
-			signed = j.node.SignLate(j.local, start, s.Span, data)
+			signed = j.node.SignLate(j.local, start, j.former, s.Span, data)
 		}
 	})
 	if signed != nil {
@@ -106,7 +107,7 @@ func (a Archive) judge(use func(judge)) {
 	}
 	// These may wait for the disk, and the stream must not.
 	j := judge{archive: seconds, readAt: readAt, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
-	j.paired = seconds.HasHadTwoOrigins()
+	j.paired, j.knownSince = seconds.HasHadTwoOrigins(), a.KnownSince
 	var logged []decision.Decision
 	for _, s := range log.Settings {
 		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind || d.Key.Kind() == decision.ChosenOnKind || d.IsTimeOffAir() {
@@ -118,8 +119,8 @@ func (a Archive) judge(use func(judge)) {
 		lacksEnd := slices.ContainsFunc(logged, func(d decision.Decision) bool { return d.Key == decision.End && d.At > set.Get(d.Key).At })
 		if !lacksEnd {
 			j.node, j.local, j.choices = node, local, director.ChoicesAmong(append(logged, set.All()...))
-			j.offAir = node.TimesOffAir(set.ForgottenOffAir(logged))
-			j.endsHere = slices.DeleteFunc(set.OffAir(), func(off offair.Stretch) bool { return off.Clock != node.ClockRun() })
+			j.older = set.ForgottenOffAir(logged)
+			j.offAir = node.TimesOffAir(j.older, sent.FormerClock{})
 			j.silence = node.SourceSilence(local)
 			use(j)
 		}
@@ -128,14 +129,16 @@ func (a Archive) judge(use func(judge)) {
 
 // A judge has all that decides a second's fate, as of one moment.
 type judge struct {
-	node    *failover.Broadcaster
-	local   unit.Instant
-	archive archive.SentSeconds
-	choices director.Choices
-	offAir  offair.Stretches
-	// endsHere are the stretches that the node's present clock has dated, and step is how far that clock is ahead of the judge's dates.
-	endsHere offair.Stretches
-	step     time.Duration
+	node       *failover.Broadcaster
+	local      unit.Instant
+	archive    archive.SentSeconds
+	choices    director.Choices
+	knownSince func(choice decision.Key) (time.Time, bool)
+	offAir     offair.Stretches
+	// older are the stretches that only the log still has.
+	older offair.Stretches
+	// former is zero unless the judge's dates are on a clock that the broadcast has left.
+	former sent.FormerClock
 	// silence is how long the source on air has given no sign of life. A slow camera gives one each second.
 	silence time.Duration
 	// readAt is when the log last had all that the other origin had given to keepers.
@@ -152,36 +155,16 @@ func (j judge) start(s sent.Second) slicer.Start {
 
 // onClockOf returns the judge with its dates on the clock that has dated a second.
 func (j judge) onClockOf(s sent.Second) judge {
-	if j.step = s.Former.Step; j.step == 0 && j.node.HasMetClock(s.Former.Run) {
-		j.step = j.node.AheadOf(s.Former.Run) // the sender's computer has restarted, so it could not measure that
+	if j.former = s.Former; j.former.Step == 0 && j.node.HasMetClock(j.former.Run) {
+		j.former.Step = j.node.AheadOf(j.former.Run) // the sender's computer has restarted, so it could not measure that
 	}
-	if j.step != 0 {
-		j.offAir = onFormerClock(j.offAir, j.step, j.node.HasMetClock(s.Former.Run), j.endsHere)
+	if j.former != (sent.FormerClock{}) {
+		j.offAir = j.node.TimesOffAir(j.older, j.former)
 	}
 	return j
 }
 
-// onFormerClock moves the stretches back by a step. The node has brought them all to its own clock if that has met the former one.
-// Otherwise only those that it has dated itself are moved. They also count where they were, since the second is then signed with its former date.
-func onFormerClock(all offair.Stretches, step time.Duration, met bool, own offair.Stretches) (moved offair.Stretches) {
-	if !met {
-		moved, all = slices.Clone(all), own
-	}
-	for _, off := range all {
-		moved = append(moved, off.On(0, -step))
-	}
-	return moved
-}
-
-// signedLater returns how much a second's date moves when it is signed. Readers compare two clocks only if they have met.
-func (j judge) signedLater(s sent.Second) time.Duration {
-	if j.node.HasMetClock(s.Former.Run) {
-		return j.step
-	}
-	return 0
-}
-
-func (j judge) now() unit.Instant { return j.node.Date(j.local).Add(-j.step) }
+func (j judge) now() unit.Instant { return j.node.Date(j.local).Add(-j.former.Step) }
 
 func (j judge) fate(s sent.Second) sent.Fate {
 	if fate := j.archive.FateOf(s); fate != sent.Wanted {
@@ -253,14 +236,17 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 func (j judge) dateOfChoice(d director.ChoiceDate, former uint64, made unit.Instant) unit.Instant {
 	future := j.now().Add(settledAfter)
 	switch {
-	case j.step != 0 && d.Clock == former && former != 0:
+	case j.former.Step != 0 && d.Clock == former && former != 0:
 	case j.node.HasMetClock(d.Clock):
-		d.At = d.At.Add(j.node.AheadOf(d.Clock) - j.step)
-	case j.step > 0 && d.At > future, j.step < 0 && d.SetBack: // it can only be from after the step
-		d.At = d.At.Add(-j.step)
+		d.At = d.At.Add(j.node.AheadOf(d.Clock) - j.former.Step)
+	case j.former.Step > 0 && d.At > future, j.former.Step < 0 && d.SetBack: // it can only be from after the step
+		d.At = d.At.Add(-j.former.Step)
 	}
 	if d.At > future && made < future {
 		return 0 // its clock has been set back since, by an unknown amount
+	}
+	if since, known := j.knownSince(d.Key); known && (former == 0 || j.former.Step != 0 || j.node.HasMetClock(former)) {
+		return min(d.At, j.now().Add(-time.Since(since))) // the present clock may have made up that amount by now
 	}
 	return d.At
 }
@@ -283,7 +269,7 @@ func (j judge) refusal(at unit.Instant) sent.Fate {
 	switch {
 	case age < settledAfter || j.recovering:
 		return sent.Unknown
-	case agreedAt >= at.Add(j.step):
+	case agreedAt >= at.Add(j.former.Step):
 		return sent.Unwanted
 	case j.paired || agreedAt != 0:
 		return sent.Unconfirmed

@@ -36,10 +36,17 @@ func choicesOf(cuts ...cut) director.Choices {
 	return director.ChoicesAmong(all)
 }
 
+func knownFor(d time.Duration) func(decision.Key) (time.Time, bool) {
+	return func(decision.Key) (time.Time, bool) { return time.Now().Add(-d), true }
+}
+
 // expectChosen checks that just one telescope is needed at some time.
 func expectChosen(t *testing.T, j judge, former sent.FormerClock, at unit.Instant, chosen string) {
 	t.Helper()
-	j.node, j.archive, j.step = new(failover.Broadcaster), picturesUntil{}, former.Step
+	j.node, j.archive, j.former = new(failover.Broadcaster), picturesUntil{}, former
+	if j.knownSince == nil {
+		j.knownSince = knownFor(0)
+	}
 	for _, telescope := range []string{"north", "east", "south", "west"} {
 		if got := j.needFor(sent.Second{Telescope: telescope, Former: former}, at); (got == needed) != (telescope == chosen) {
 			t.Errorf("at %v the need for %s is %d, and %s was chosen", at.Sub(0), telescope, got, chosen)
@@ -66,20 +73,6 @@ func TestASecondOnAFormerClockIsJudgedThoughItsTelescopeIsCutToLater(t *testing.
 	j := judge{local: 3700e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"west", 3680e9, 3680e9, 2}, cut{"north", 3690e9, 0, 0})}
 	for at, chosen := range map[unit.Instant]string{60e9: "east", 85e9: "west", 95e9: "north"} {
 		expectChosen(t, j, sent.FormerClock{Run: 1, Step: time.Hour}, at, chosen)
-	}
-}
-
-// The break was from 20 s to 40 s by the clock that dated the sender's seconds, and the origin's clock is now an hour ahead of that.
-func TestABreakIsFoundOnTheClockThatDatedTheSecond(t *testing.T) {
-	former, present := offair.Stretches{{From: 20e9, To: 40e9}}, offair.Stretches{{From: 3620e9, To: 3640e9}}
-	for name, off := range map[string]offair.Stretches{
-		"the clock was set while the origin ran": onFormerClock(present, time.Hour, true, nil),
-		"it restarted before the break":          onFormerClock(present, time.Hour, false, present),
-		"it restarted after the break":           onFormerClock(former, time.Hour, false, nil),
-	} {
-		if off.Touch(10e9, time.Second) || !off.Touch(30e9, time.Second) || off.Touch(50e9, time.Second) {
-			t.Errorf("%s: the times off air are %v", name, off)
-		}
 	}
 }
 
@@ -168,7 +161,7 @@ func (b beginningAt) LeadsIn(id sent.ID) bool { return id.Number+1 == b.number }
 
 // A stand-in goes on air from its last keyframe, which is older than the note of that choice.
 func TestTheSecondThatAnArchivedOneDependsOnIsNeeded(t *testing.T) {
-	j := judge{node: new(failover.Broadcaster), local: 60e9, archive: beginningAt{number: 21}, choices: choicesOf(cut{telescope: "east", version: 1e9}, cut{telescope: "west", version: 21e9})}
+	j := judge{node: new(failover.Broadcaster), local: 60e9, archive: beginningAt{number: 21}, knownSince: knownFor(0), choices: choicesOf(cut{telescope: "east", version: 1e9}, cut{telescope: "west", version: 21e9})}
 	for number, want := range map[uint32]need{19: needless, 20: needed, 21: needed} {
 		s := sent.Second{ID: sent.ID{Tape: 1, Number: number}, Telescope: "west"}
 		if got := j.needFor(s, unit.Instant(number)*1e9); got != want {
@@ -179,10 +172,17 @@ func TestTheSecondThatAnArchivedOneDependsOnIsNeeded(t *testing.T) {
 
 // The operator cut to north at 100 s. The origin then restarted with its clock a minute back, and that has since passed 100 s again.
 func TestACutFromBeforeARestartHoldsAfterTheClockHasMadeUpTheTime(t *testing.T) {
-	j := judge{node: new(failover.Broadcaster), local: 120e9, archive: picturesUntil{}, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
+	j := judge{local: 120e9, knownSince: knownFor(75 * time.Second), choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
+	expectChosen(t, j, sent.FormerClock{}, 60e9, "north")
+	expectChosen(t, j, sent.FormerClock{Run: 1, Step: -time.Minute}, 60e9, "east")
+}
+
+// The same, but the origin has just restarted again.
+func TestACutFromBeforeTwoRestartsHoldsAfterTheClockHasMadeUpTheTime(t *testing.T) {
+	j := judge{node: new(failover.Broadcaster), local: 120e9, archive: picturesUntil{}, knownSince: knownFor(0), choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
 	var seen error
 	if j.needFor(sent.Second{Telescope: "north"}, 60e9) != needed {
 		seen = errors.New("north is not wanted")
 	}
-	knownbug.Open(t, "If an origin restarts with its clock set back, a second that a sender offers only after the clock has made up that time can be judged by the wrong cut.", seen)
+	knownbug.Open(t, "If an origin restarts with its clock set back, and again after the clock has made up that time, a second from in between can be judged by the wrong cut.", seen)
 }

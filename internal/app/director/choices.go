@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -54,6 +55,24 @@ func (d *Director) clockRun() (run uint64) {
 	return run
 }
 
+// sightings remembers when this process first had each choice. The zero value is ready for concurrent use.
+type sightings struct{ first sync.Map }
+
+func (s *sightings) note(set decision.Set) {
+	for _, d := range set.All() {
+		if d.Key.Kind() == decision.ChosenKind {
+			s.first.LoadOrStore(d.Key, time.Now())
+		}
+	}
+}
+
+// KnownSince returns when this process first had a choice. It cannot have been made later, whatever its date.
+func (d *Director) KnownSince(choice decision.Key) (_ time.Time, known bool) {
+	first, _ := d.choices.first.Load(choice)
+	since, known := first.(time.Time)
+	return since, known
+}
+
 // A choice is a cut by the operator, or a telescope going on air.
 type choice struct {
 	when      ChoiceDate
@@ -63,7 +82,8 @@ type choice struct {
 
 // ChoiceDate says when a choice was made.
 type ChoiceDate struct {
-	At unit.Instant
+	Key decision.Key
+	At  unit.Instant
 	// Clock is the one that gave At. It is zero if that is not known, and At is then the choice's version.
 	Clock uint64
 	// SetBack says that an earlier choice had a later date.
@@ -83,7 +103,7 @@ func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
 	}
 	for _, d := range slices.SortedFunc(slices.Values(decisions), decision.Compare) {
 		if d.Key.Kind() == decision.ChosenKind {
-			when := ChoiceDate{At: d.At}
+			when := ChoiceDate{Key: d.Key, At: d.At}
 			fmt.Sscanf(dates[chosenOnKey(d)], chosenOnFormat, &when.Clock, &when.At) // the first five releases noted neither
 			when.SetBack = d.At.Sub(when.At) > leastSetBack
 			key, telescope, _ := strings.Cut(d.Value, ":")

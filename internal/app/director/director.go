@@ -57,6 +57,7 @@ type Director struct {
 	unapplied chan struct{} // holds a value while a change waits to be carried out
 	cache     cache
 	versions  versions
+	choices   sightings
 
 	deciding sync.Mutex             // held by a control from its checks to its decision
 	clicks   map[decision.Key]click // guarded by deciding
@@ -94,6 +95,7 @@ func (d *Director) Rate() unit.Rate { return d.Decisions().Rate() }
 
 // Take is told the node's decisions whenever they change. It never blocks.
 func (d *Director) Take(set decision.Set) {
+	d.choices.note(set)
 	if before := d.set.Swap(&set); before != nil {
 		d.versions.noteChanges(time.Now(), *before, set)
 	}

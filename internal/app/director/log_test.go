@@ -155,7 +155,7 @@ func TestTheLogEndsABreakAtTheFirstOfTwoReopenings(t *testing.T) {
 		var x LogExchange
 		set := c.own.Merge(x.Read(c.own, log.view(), Flags{}, false)...)
 		x.Write(set, log.view(), log.record)
-		if off, _ := log.OffAir(); len(off) != 1 || off[0].To != someTime+20 || !slices.Equal(off, set.OffAir()) {
+		if off := log.AirDecisions().OffAir(); len(off) != 1 || off[0].To != someTime+20 || !slices.Equal(off, set.OffAir()) {
 			t.Errorf("if %s, the log has %v and the origin %v", name, off, set.OffAir())
 		}
 		if more := x.Read(set, log.view(), Flags{}, false); len(more) > 0 {

@@ -6,4 +6,6 @@ import (
 )
 
 // lateArchive returns what takes the seconds that senders bring too late for viewers.
-func (o *origin) lateArchive() sent.Archive { return belated.Archive{Peer: o.Peer, Keep: o.keep} }
+func (o *origin) lateArchive() sent.Archive {
+	return belated.Archive{Peer: o.Peer, Keep: o.keep, KnownSince: o.director.KnownSince}
+}

@@ -8,7 +8,6 @@ import (
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/base/unit"
-	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
@@ -85,15 +84,14 @@ func (r *Records) partSettings() (standing, final []Setting) {
 	return standing, final
 }
 
-// OffAir returns the times for which the operator has ended the broadcast, and what origins signed before they heard of them.
+// AirDecisions returns those that say for which times the operator has ended the broadcast, and what origins signed before they heard of that.
 // Of a closed archive it returns those known at the closing, so that no later word changes its show.
-func (r *Records) OffAir() (offair.Stretches, []offair.Report) {
+func (r *Records) AirDecisions() decision.Set {
 	settings, final := r.partSettings()
 	if final != nil {
 		settings = final
 	}
-	set := decisionsIn(settings)
-	return set.OffAir(), set.ReportsOf(set.OffAir())
+	return decisionsIn(settings)
 }
 
 // ClockSettings is that of decision.Set.
@@ -109,7 +107,7 @@ func decisionsIn(settings []Setting) decision.Set {
 	return decision.WholeLog(decided)
 }
 
-// FinalSettings returns the records that fix OffAir for good, which must be signed in their order. It returns none if the catalogue has them.
+// FinalSettings returns the records that fix AirDecisions for good, which must be signed in their order. It returns none if the catalogue has them.
 func (c *Catalogue) FinalSettings() (records []File, _ error) {
 	c.mu.Lock()
 	standing, final := c.records.partSettings()

@@ -10,17 +10,19 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
+	"umbra/internal/tree/decision"
 )
 
 // withoutOffAir leaves out the chunks that were made off air. An origin that is cut off deposits those before it can hear
 // of the end, and an entry cannot be taken back. It names them once it has heard. In case it never does, the chunks from that
 // time are left out too if nobody saw them, or if their record shows that they were signed without word of the end. The items must be in order.
-func withoutOffAir(items []catalogue.Item, decided offair.Stretches, reports []offair.Report) (_ []catalogue.Item, doubts Doubts) {
+func withoutOffAir(items []catalogue.Item, log decision.Set) (_ []catalogue.Item, doubts Doubts) {
+	decided := log.OffAir()
 	if len(decided) == 0 {
 		return items, doubts
 	}
-	chunks := chunksAmong(items)
-	ends := knownEnds{decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
+	chunks, reports := chunksAmong(items), log.ReportsOf(decided)
+	ends := knownEnds{log, decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
 	var before chain.Place
 	items = slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
@@ -43,6 +45,7 @@ func withoutOffAir(items []catalogue.Item, decided offair.Stretches, reports []o
 
 // knownEnds is what the log of decisions and the chunks' records say of the times off air.
 type knownEnds struct {
+	log     decision.Set
 	decided offair.Stretches
 	reports []offair.Report
 	byClock map[string]offair.Stretches
@@ -106,6 +109,9 @@ func (e *knownEnds) judgeSent(at chain.Place, off offair.Stretch) offair.Verdict
 		return offair.OnAir
 	}
 	made, compared := dateOn(off.Clock, at, e.clocks)
+	if known := chain.RecordOf(at.Link).KnownEnd; !compared && !off.LengthUnknown() && known != 0 && known == e.log.ReopenedBy(off) {
+		return offair.OnAir // its origin had this very stretch, and knew better than these dates where that lies
+	}
 	timing := offair.At(made, time.Nanosecond)
 	timing.Guessed = !compared || off.LengthUnknown()
 	if verdict := off.Judge(timing); verdict != offair.SeemsOnAir {
@@ -123,10 +129,11 @@ func dateOn(clock uint64, at chain.Place, clocks chain.Clocks) (_ unit.Instant, 
 }
 
 // wasJudged reports whether a chunk's record shows that it is not from a stretch. Either it follows a reopening, which the log
-// may have lost, or a sender brought it to an origin that knew of the stretch.
+// may have lost, or a sender brought it to an origin that knew of the stretch. On another clock than the stretch's, its date cannot speak against that.
 func wasJudged(at chain.Place, off offair.Stretch) bool {
-	later := chain.RecordOf(at.Link).KnownEnd.Sub(off.Version())
-	return later > 0 && off.From.Add(later) <= at.Time || later >= 0 && at.SentLate()
+	known := chain.RecordOf(at.Link).KnownEnd
+	later, onOtherClock := known.Sub(off.Version()), off.Clock != 0 && off.Clock != at.Clock()
+	return later > 0 && (off.From.Add(later) <= at.Time || onOtherClock && known >= off.To) || later >= 0 && at.SentLate()
 }
 
 // lengthAfter returns about how long a chunk lasts. It is under a second if it has fewer pictures than the one before.

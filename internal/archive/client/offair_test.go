@@ -271,6 +271,20 @@ func TestListsLeaveOutASendersSecondsFromBetweenTwoEnds(t *testing.T) {
 	}
 }
 
+// The origin has restarted with its clock set back, so the dates of a break come again while it is on air.
+func TestListsKeepWhatAnotherClockDatesIntoABreakThatWasOver(t *testing.T) {
+	over := decision.Set{}.WithEndOn(9, showSecond(20), true).WithEndOn(9, showSecond(30), false)
+	for name, record := range map[string]chain.Record{"with no viewer": {}, "from a sender": {Late: true, Tape: chain.Tape{ID: 1}}} {
+		record.KnownEnd = showSecond(30)
+		e := chunkDeposit(7, 25, 25)
+		e.Files[0].Facts.Link = record.Link()
+		got, err := selectOffAir(t, signedEntries{e}, over, catalogue.Filter{From: int64(showSecond(20))})
+		if err != nil || len(got.Items) != 1 || got.Doubts.Notes() != nil {
+			t.Errorf("%s, it lists %d chunks with the notes %v (%v)", name, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
 
 // chunkDeposit returns the entry of a chunk. Only chunk 4 had an audience.

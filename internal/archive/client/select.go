@@ -71,8 +71,7 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	s.UnsureDates = correctDates(all, s.Records.ClockSettings())
 	markCaughtUp(chunksAmong(all))
 	if len(filter.Wanted) == 0 {
-		decided, reports := s.Records.OffAir()
-		all, s.Doubts = withoutOffAir(all, decided, reports)
+		all, s.Doubts = withoutOffAir(all, s.Records.AirDecisions())
 	}
 	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	for i, it := range s.Items {

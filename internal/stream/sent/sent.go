@@ -53,6 +53,8 @@ type Second struct {
 type FormerClock struct {
 	Run  uint64        `cbor:"1,keyasint,omitempty"`
 	Step time.Duration `cbor:"2,keyasint,omitempty"`
+	// Differs says that it could not, and that its own computer's time shows a step. Either that time or the broadcast's was set.
+	Differs bool `cbor:"3,keyasint,omitempty"`
 }
 
 // A Delay says why a second comes later than its date.

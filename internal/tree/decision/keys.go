@@ -128,6 +128,14 @@ func (s Set) OffAir() (stretches offair.Stretches) {
 	return stretches
 }
 
+// ReopenedBy returns the version of the reopening that took back a stretch's end. It is zero if that stretch is open, or only a bound.
+func (s Set) ReopenedBy(off offair.Stretch) unit.Instant {
+	if d := s.Get(KeyOf(offAirKind, strconv.FormatInt(int64(off.From), 10))); d.At >= off.Version() {
+		return d.At
+	}
+	return 0
+}
+
 // openStretch returns the one that an End begins.
 func openStretch(end Decision) offair.Stretch {
 	var raised time.Duration

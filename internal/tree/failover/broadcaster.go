@@ -107,6 +107,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(tree.Roles)}
 	b.clock.last = now
 	b.late = lateWord{leads: map[uint64]time.Duration{}, assumed: map[uint64]time.Duration{}, startedAt: now, after: lastReopeningStart(now, cfg)}
+	b.late.heardAt = map[unit.Instant]unit.Instant{}
 	b.cfg.Counter = cmp.Or[Counter](cfg.Counter, noCounter{})
 	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
 		b.relay.Node().Conns.SendPlain(now, to, m)

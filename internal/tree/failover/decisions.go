@@ -69,6 +69,7 @@ func (b *Broadcaster) adopt(set decision.Set) {
 func (b *Broadcaster) followDecisions() {
 	b.cfg.Rate = cmp.Or(b.cfg.Decisions.Rate(), b.cfg.Rate)
 	b.cfg.Ended, _ = b.cfg.Decisions.Ended()
+	b.noteStretches()
 	b.record.KnownEnd = b.cfg.Decisions.Get(decision.End).At
 	if o := b.origin; o != nil {
 		b.relay.Node().Rate = b.cfg.Rate

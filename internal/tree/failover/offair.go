@@ -10,6 +10,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
 	"umbra/internal/stream/playout"
+	"umbra/internal/stream/sent"
 	"umbra/internal/tree/decision"
 )
 
@@ -20,7 +21,9 @@ type lateWord struct {
 	// leads has, for each clock that the node has met, how far it is ahead of the machine's time.
 	leads map[uint64]time.Duration
 	// assumed has the same for clocks that the other origin has compared across a restart.
-	assumed   map[uint64]time.Duration
+	assumed map[uint64]time.Duration
+	// heardAt has the machine's time at which this process first had each end and reopening, under its date.
+	heardAt   map[unit.Instant]unit.Instant
 	released  []release // by this process, the latest last
 	unplaced  []unplacedEnd
 	untoldEnd unit.Instant   // the last end of which the other origin could not be told
@@ -139,12 +142,36 @@ func (b *Broadcaster) onClock(off offair.Stretch, clock uint64) offair.Stretch {
 }
 
 // offAir returns the decided stretches on the node's present clock.
-func (b *Broadcaster) offAir() offair.Stretches {
-	stretches := b.cfg.Decisions.OffAir()
-	for i, off := range stretches {
-		stretches[i] = b.onClock(off, b.clock.run)
+func (b *Broadcaster) offAir() offair.Stretches { return b.TimesOffAir(nil, sent.FormerClock{}) }
+
+// onPresentClock is onClock for that clock. What it has never met may have been ahead by any amount, but no decision was made after the node heard of it.
+func (b *Broadcaster) onPresentClock(off offair.Stretch) offair.Stretch {
+	dated := b.onClock(off, b.clock.run)
+	heardAt, known := b.late.heardAt[lastDecided(off)]
+	if ahead := lastDecided(dated).Sub(b.Date(heardAt)); known && off.Clock != 0 && !b.hasMet(off.Clock) && ahead > leastSetBack {
+		return dated.On(dated.Clock, -ahead)
 	}
-	return stretches
+	return dated
+}
+
+// leastSetBack is more than a decision's date can be ahead of a right clock.
+const leastSetBack = 3 * time.Second
+
+// lastDecided returns the date of a stretch's reopening, or else of its end.
+func lastDecided(off offair.Stretch) unit.Instant {
+	if off.To == unit.Never {
+		return off.From
+	}
+	return off.To
+}
+
+// noteStretches notes those that are new to this process.
+func (b *Broadcaster) noteStretches() {
+	for _, off := range b.cfg.Decisions.OffAir() {
+		if _, known := b.late.heardAt[lastDecided(off)]; !known {
+			b.late.heardAt[lastDecided(off)] = b.clock.last.Add(-b.clock.offset)
+		}
+	}
 }
 
 // newlyOffAir returns the stretches of a merged set that the node has not heard of.

@@ -55,7 +55,12 @@ type note struct {
 	// Card is the Config.Card of the folder in which this part of the tape was recorded. Emptied has earlier ones, on which it left nothing.
 	Card    uint64 `cbor:"15,keyasint,omitempty"`
 	Emptied []stay `cbor:"16,keyasint,omitempty"`
+	// ChangedAfter is ResetAfter for a new clock that has about the same time, so that it puts no date in doubt.
+	ChangedAfter uint32 `cbor:"17,keyasint,omitempty"`
 }
+
+// formerUntil returns the last second that FormerClock dates, or zero.
+func (n *note) formerUntil() uint32 { return max(n.ResetAfter, n.ChangedAfter) }
 
 // encode leaves out the shortest runs of Saved if the sector has no room for all. It has room for over twenty.
 func (n note) encode() []byte {

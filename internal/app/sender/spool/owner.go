@@ -148,11 +148,14 @@ func (s *Spool) Compare(with Comparison) {
 		}
 		ahead := with.Ahead + boot.At.Sub(n.Boot.At)
 		change := (*cmp.Or(n.Ahead, &ahead) - ahead).Abs()
-		if change > mostDrift+with.Margin {
-			if t == s.own || n.ResetAfter < t.last {
+		switch datedByLast := t == s.own || n.formerUntil() < t.last; {
+		case change > mostDrift+with.Margin:
+			if datedByLast {
 				n.FormerClock = n.Clocks[0]
 			}
 			n.ResetAfter, n.FormerAhead = t.last, *n.Ahead
+		case datedByLast && n.ResetAfter == 0 && n.Ahead != nil && n.Clocks[0] != 0 && n.Clocks[0] != with.Clocks[0]:
+			n.ChangedAfter, n.FormerClock, n.FormerAhead = t.last, n.Clocks[0], *n.Ahead
 		}
 		// A clock that came and went unseen may have dated an end or a cut, and may have been wrong.
 		missedOne := with.Clocks[0] != n.Clocks[0] && with.Clocks[1] != 0 && n.Clocks[0] != 0 && !slices.Contains(n.Clocks[:], with.Clocks[1])
@@ -176,7 +179,7 @@ func (s *Spool) Ahead(id sent.ID, ofOwn time.Duration) time.Duration {
 	defer s.mu.Unlock()
 	t := s.tapeOf(id.Tape)
 	switch {
-	case id.Number <= t.note.ResetAfter:
+	case id.Number <= t.note.formerUntil():
 		return t.note.FormerAhead
 	case t == s.own || t.note.Ahead == nil:
 		return ofOwn
@@ -189,13 +192,13 @@ func (s *Spool) Former(id sent.ID, ofOwn time.Duration) sent.FormerClock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tapeOf(id.Tape)
-	switch measured, reset := t == s.own || s.isOfThisBoot(t.note), id.Number <= t.note.ResetAfter; {
-	case measured && !reset:
+	switch measured, changed := t == s.own || s.isOfThisBoot(t.note), id.Number <= t.note.formerUntil(); {
+	case measured && !changed, t.note.Ahead == nil:
 		return sent.FormerClock{}
-	case !reset:
-		return sent.FormerClock{Run: t.note.Clocks[0]}
+	case !changed:
+		return sent.FormerClock{Run: t.note.Clocks[0], Differs: (ofOwn - *t.note.Ahead).Abs() > mostDrift}
 	case !measured:
-		return sent.FormerClock{Run: t.note.FormerClock}
+		return sent.FormerClock{Run: t.note.FormerClock, Differs: (ofOwn - t.note.FormerAhead).Abs() > mostDrift}
 	}
 	return sent.FormerClock{Run: t.note.FormerClock, Step: ofOwn + s.own.note.Boot.At.Sub(t.note.Boot.At) - t.note.FormerAhead}
 }

@@ -327,7 +327,7 @@ func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *test
 				if before, after := s.Ahead(owed[1].ID, change), s.Ahead(owed[2].ID, change); before.Abs() > mostDrift || after != change {
 					t.Errorf("the seconds around a change of %v are moved by %v and %v", change, before, after)
 				}
-				if got := s.Former(owed[1].ID, change); change.Abs() > mostDrift && got != (sent.FormerClock{Run: 7, Step: change}) || s.Former(owed[2].ID, change).Step != 0 {
+				if got := s.Former(owed[1].ID, change); got != (sent.FormerClock{Run: 7, Step: change}) || s.Former(owed[2].ID, change).Step != 0 {
 					t.Errorf("after a change of %v, the former clock is %+v", change, got)
 				}
 				settleAll(s, sent.Unwanted)
@@ -335,5 +335,22 @@ func TestSecondsFromBeforeTheBroadcastsTimeWasSetAreNotDeletedAsUnwanted(t *test
 				expect(t, open(t, fsys), want)
 			})
 		}
+	}
+}
+
+func TestARecordingFromAnotherBootSaysWhetherTheTimesStillAgree(t *testing.T) {
+	for change, differs := range map[time.Duration]bool{time.Second: false, -15 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := fakedisk.New()
+			s := openIn(t, fsys, Boot{ID: "a"})
+			s.Compare(Comparison{Clocks: [2]uint64{7}})
+			record(s, 1)
+			s.Close()
+			s = openIn(t, fsys, Boot{ID: "b"})
+			s.Compare(Comparison{Ahead: change, Clocks: [2]uint64{8}})
+			if got := s.Former(s.Owed(0, 1)[0].ID, change); got != (sent.FormerClock{Run: 7, Differs: differs}) {
+				t.Errorf("after a change of %v, the former clock is %+v", change, got)
+			}
+		})
 	}
 }
