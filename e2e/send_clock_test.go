@@ -64,18 +64,10 @@ func TestAReserveGetsItsAnswerThoughItsTelescopeIsCutToOnALaterClock(t *testing.
 	for range 3 {
 		startKeeper(t, origin.Link)
 	}
-	cutTo := func(telescope int, name string) {
-		camera := numberedCamera(t, 0, origin.Telescopes[telescope].RTMPURL)
-		eventually(t, "a cut to "+name, func() bool {
-			code, _ := post(t, origin.HTTP+"/control/cut", origin.Token, strings.NewReader(fmt.Sprintf(`{"name":%q}`, name)))
-			return code == 204
-		})
-		camera.stop()
-	}
 	line := newDroppingLine(t, origin)
 	site := startNode(t, umbra(t, "send", line.link, "--key", origin.Telescopes[1].RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
 	awaitSender(site.process, sender.NoEncoder)
-	cutTo(0, "east")
+	origin.cutWithCamera(0)
 	line.down.Store(true)
 	start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 1000, 2)+" -c copy -f flv "+site.RTMPURL)).wait()
 	eventually(t, "the sender to have the clip", func() bool { return senderStatus(site.process).Seconds >= 2 })
@@ -83,7 +75,7 @@ func TestAReserveGetsItsAnswerThoughItsTelescopeIsCutToOnALaterClock(t *testing.
 	origin.stop()
 	origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, `UMBRA_LAB={"skew_s":3600}`)
 	origin.startAgain()
-	cutTo(1, "west")
+	origin.cutWithCamera(1)
 	line.down.Store(false)
 	eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
 }
@@ -134,22 +126,14 @@ func TestADecisionFromBeforeARestartIsPastThoughItsDateComesAgain(t *testing.T) 
 				origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%v}`, skew.Seconds()))
 				origin = origin.startAgain()
 			}
-			cutTo := func(telescope int, name string) {
-				camera := numberedCamera(t, 0, origin.Telescopes[telescope].RTMPURL)
-				eventually(t, "a cut to "+name, func() bool {
-					code, _ := post(t, origin.HTTP+"/control/cut", origin.Token, strings.NewReader(fmt.Sprintf(`{"name":%q}`, name)))
-					return code == 204
-				})
-				camera.stop()
-			}
 			clip := numberedClip(t, t.TempDir(), 5000, seconds)
 			if decision == "cut" {
-				cutTo(0, "east")
+				origin.cutWithCamera(0)
 			}
 			restart(ahead)
 			var first time.Time
 			if decision == "cut" {
-				cutTo(1, "west")
+				origin.cutWithCamera(1)
 			} else {
 				origin.control("end", "", 204)
 				first = time.Now().Add(ahead)

@@ -26,6 +26,7 @@ const framesPerSite = 30000
 type fieldSite struct {
 	name, folder     string
 	firstFrame       int
+	group            int         // frames from one keyframe to the next
 	firstStamp       media.Ticks // of that frame
 	newest           int         // the last frame that was seen on its disk
 	line             *droppingLine
@@ -58,33 +59,39 @@ func (s *fieldSite) framesIn(pattern string) (frames []int) {
 	return frames
 }
 
-// recorded returns a frame whose second has surely been made by now, however busy the computer is.
-func (s *fieldSite) recorded() int {
+// arrived returns the last frame that has surely been made by now, however busy the computer is.
+func (s *fieldSite) arrived() int {
 	s.newest = slices.Max(append(s.framesIn("tapes/*/0*"), s.newest))
-	return s.newest - clipFPS*3/2
+	return s.newest
 }
 
-// unmade returns a frame whose second, and the keyframe before it, are surely yet to be made.
+// recorded returns the last frame of the last second that is surely over.
+func (s *fieldSite) recorded() int { return s.startOf(s.arrived(), clipFPS) - 1 }
+
+// unmade returns the first frame that is surely yet to be made. Some versions of ffmpeg read the first half second at once.
 func (s *fieldSite) unmade() int {
-	return s.firstFrame + int((time.Since(s.began).Seconds()+4)*clipFPS)
+	return s.firstFrame + int((time.Since(s.began).Seconds()+0.6)*clipFPS)
 }
+
+// startOf returns the first of the so many frames that one belongs to.
+func (s *fieldSite) startOf(frame, frames int) int { return frame - (frame-s.firstFrame)%frames }
 
 func TestEachFrameOfTwoSendersIsArchivedOrKeptThroughFaults(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(1)
+	seeds := uint64(3)
 	if os.Getenv("UMBRA_LARGE_TESTS") != "" {
 		seeds = 6
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			if inOwnNetworkWithNAT(t) {
-				sendThroughFaults(t, rand.New(rand.NewPCG(seed, 0)))
+				sendThroughFaults(t, rand.New(rand.NewPCG(seed, 0)), []int{2, 1, 8}[seed%3])
 			}
 		})
 	}
 }
 
-func sendThroughFaults(t *testing.T, dice *rand.Rand) {
+func sendThroughFaults(t *testing.T, dice *rand.Rand, keyframesApart int) {
 	one, two := ownPort(t), ownPort(t)
 	first := startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two, "--telescope", "east,west")
 	origins := []*node{first, startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--telescope", "east,west")}
@@ -99,10 +106,10 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 	acting()
 	var sites []*fieldSite
 	for i, name := range []string{"east", "west"} {
-		s := &fieldSite{name: name, folder: t.TempDir(), firstFrame: i * framesPerSite, line: newDroppingLine(t, first)}
+		s := &fieldSite{name: name, folder: t.TempDir(), firstFrame: i * framesPerSite, group: keyframesApart * clipFPS, line: newDroppingLine(t, first)}
 		n := startNode(t, umbra(t, "send", s.line.link, "--key", first.Telescopes[i].RTMPURL, "--json", "--data", s.folder, "--rtmp", anyPort))
 		s.began = time.Now()
-		s.sender, s.encoder, sites = n.process, numberedCamera(t, s.firstFrame, n.RTMPURL), append(sites, s)
+		s.sender, s.encoder, sites = n.process, numberedCameraWith(t, s.firstFrame, keyframesApart, n.RTMPURL), append(sites, s)
 		eventually(t, "the first picture", func() bool {
 			s.firstStamp = append(s.picturesIn("*/*/0000000001*"), 0)[0]
 			return s.firstStamp != 0
@@ -121,7 +128,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 			chosen.wanted[n-1].last = chosen.recorded()
 		}
 		decision()
-		chosen.wanted = append(chosen.wanted, stretch{chosen.unmade(), math.MaxInt})
+		chosen.wanted = append(chosen.wanted, stretch{chosen.startOf(chosen.unmade(), chosen.group) + chosen.group, math.MaxInt})
 	}
 	cut := func() {
 		decide(func() {
@@ -140,7 +147,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand) {
 			from := []int{sites[0].unmade(), sites[1].unmade()}
 			film(9)
 			for i, s := range sites {
-				s.unwanted = append(s.unwanted, stretch{from[i], s.recorded()})
+				s.unwanted = append(s.unwanted, stretch{from[i], s.arrived()})
 			}
 			origins[acting()].control("reopen", "", 204)
 		})
@@ -231,7 +238,7 @@ func (s *fieldSite) check(t *testing.T, archived []int, last int) {
 	for frame := s.firstFrame; frame <= last; frame++ {
 		within := func(part stretch) bool { return part.first <= frame && frame <= part.last }
 		// A second that follows an unwanted keyframe can be archived, but not exported.
-		keyframe := frame - (frame-s.firstFrame)%(2*clipFPS)
+		keyframe := s.startOf(frame, s.group)
 		switch isArchived := slices.Contains(archived, frame); {
 		case isArchived && slices.ContainsFunc(s.unwanted, within):
 			offAir = append(offAir, frame)

@@ -61,8 +61,13 @@ func (l *droppingLine) leadTo(t *testing.T, far netip.AddrPort) {
 
 // numberedCamera sends frames like those of numberedClip for ever. Only every other second begins with a keyframe.
 func numberedCamera(t *testing.T, first int, url string) *process {
+	return numberedCameraWith(t, first, 2, url)
+}
+
+// numberedCameraWith has its keyframes so many seconds apart.
+func numberedCameraWith(t *testing.T, first, keyframesApart int, url string) *process {
 	bars := fmt.Sprintf("color=s=%dx16:r=%d,geq=lum='25+200*mod(floor((N+%d)/pow(2,floor(X/8))),2)':cb=128:cr=128", 8*numberBits, clipFPS, first)
-	return start(t, ffmpeg(t, "-re -f lavfi -i "+bars+" -re -f lavfi -i sine=r=48000 -c:v libx264 -preset ultrafast -tune zerolatency -g 60 -c:a aac -f flv "+url))
+	return start(t, ffmpeg(t, "-re -f lavfi -i "+bars+" -re -f lavfi -i sine=r=48000 -c:v libx264 -preset ultrafast -tune zerolatency -g "+fmt.Sprint(keyframesApart*clipFPS)+" -c:a aac -f flv "+url))
 }
 
 func TestTheArchiveTakesADroppedTelescopesSecondsWhileItWasChosen(t *testing.T) {
