@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"umbra/internal/app/leftovers"
 	"umbra/internal/app/sender"
 )
 
@@ -54,5 +55,33 @@ func TestTheOriginWaitsForBothOfASendersCards(t *testing.T) {
 		t.Error("the origin does not wait for the first card")
 	}
 	deliver(first)
+	eventually(t, "the origin to wait for nobody", func() bool { return !origin.isOwed() })
+}
+
+func TestTheLeftoversOfACardThatWasTakenOutAreStillOwed(t *testing.T) {
+	t.Parallel()
+	origin, slot, first := startOrigin(t), cardSlot{t, filepath.Join(t.TempDir(), "data")}, t.TempDir()
+	must(t, os.Mkdir(filepath.Join(first, leftovers.Name), 0o700))
+	must(t, os.WriteFile(filepath.Join(first, leftovers.Name, "sound.aac"), []byte("sound"), 0o600))
+	slot.insert(first)
+	send := func(rtmp string) *node {
+		return startNode(t, umbra(t, "send", origin.Link, "--key", keyIn(origin.RTMPURL), "--json", "--data", slot.path, "--rtmp", rtmp))
+	}
+	east, second := send(anyPort), t.TempDir()
+	awaitSender(east.process, sender.NoEncoder)
+	slot.insert(second)
+	eventually(t, "a tape on the second card", func() bool {
+		notes, _ := filepath.Glob(filepath.Join(second, "tapes", "*", "note"))
+		return len(notes) > 0
+	})
+	if code := east.stop(); code != 1 {
+		t.Errorf("the sender exited with %d", code)
+	}
+	eventually(t, "the origin to wait for the first card", origin.isOwed)
+	slot.insert(first)
+	must(t, os.RemoveAll(filepath.Join(first, leftovers.Name)))
+	if p := send("off"); p.wait() != 0 {
+		t.Errorf("without the file, the sender says: %s", p.stderr.String())
+	}
 	eventually(t, "the origin to wait for nobody", func() bool { return !origin.isOwed() })
 }

@@ -19,6 +19,9 @@ type Leftovers interface {
 	Unstash(name string)
 }
 
+// BriefSound ends the name of a file with under a second. Any encoder that hangs leaves so much, since its sound runs a little ahead of its pictures.
+const BriefSound = ".brief.aac"
+
 // stashedAtOnce is about half a second of AAC frames.
 const stashedAtOnce = 24
 
@@ -33,7 +36,11 @@ func (s *session) keepSound(frames []soundFrame) {
 	if leftovers == nil || !s.wasOnAir || len(frames) == 0 {
 		return
 	}
-	leftovers.Keep(leftoverName(".aac"), withHeaders(frames))
+	suffix := ".aac"
+	if (&waitingSound{frames: frames}).length() < media.Second {
+		suffix = BriefSound
+	}
+	leftovers.Keep(leftoverName(suffix), withHeaders(frames))
 }
 
 func withHeaders(frames []soundFrame) (data []byte) {

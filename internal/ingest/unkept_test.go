@@ -4,7 +4,9 @@ package ingest
 
 import (
 	"bytes"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -137,6 +139,26 @@ func TestTheSoundThatOutlastsThePictureIsKept(t *testing.T) {
 			t.Errorf("%d frames of sound are in no chunk, and %d are in files", missing, left)
 		}
 	})
+}
+
+func TestAnEncoderThatHangsLeavesOnlyABriefSound(t *testing.T) {
+	for frames, brief := range map[media.Ticks]bool{2: true, 60: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			kept, c := r.keepLeftovers(), r.camera("a")
+			c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+			c.sound(stampAt(0), []byte{1})
+			c.film(t, 10, 30)
+			for i := range frames {
+				c.sound(stampAt((16+i)*aacFrame), []byte{1})
+			}
+			time.Sleep(2 * stallAfter)
+			r.finish(c.session, nil)
+			if names := slices.Collect(maps.Keys(kept)); len(names) != 1 || strings.HasSuffix(names[0], BriefSound) != brief {
+				t.Errorf("%d frames are kept as %q", frames, names)
+			}
+		})
+	}
 }
 
 // Another goroutine ends the session while its reader takes on new settings.

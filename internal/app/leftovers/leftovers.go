@@ -14,6 +14,7 @@ import (
 
 	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
+	"umbra/internal/ingest"
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 // Folder is an ingest.Leftovers. It is safe for concurrent use, and only Close waits for the disk.
 type Folder struct {
 	fsys   disk.FS
+	cardID func() uint64
 	path   string
 	health *health.Set
 
@@ -40,29 +42,59 @@ type Folder struct {
 	bytes   int
 	unsaved int // the calls of Keep whose files are not on the disk yet
 	failure error
-	// waiting is the result of Waiting. looking says that a job which renews it is in the queue.
-	waiting, looking bool
+	// waiting has the cards on which the last look has found such files as Waiting is about. It is nil until a look has succeeded.
+	waiting map[uint64]bool
+	// card is the one of that look. coming counts the files of that kind that no look has found yet.
+	card    uint64
+	coming  int
+	moved   bool // nor has one found those that were moved
+	looking bool // Look has a job in the queue
 
 	stashes map[string]bool // this process's; only jobs use it
 }
 
 // Open returns that of the data folder which has the given files and path. It tells of the files that earlier starts have left.
-func Open(fsys disk.FS, data string, warnings *health.Set) *Folder {
-	f := &Folder{fsys: fsys, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{}), stashes: map[string]bool{}}
+// card tells the folders apart that may come to be at that path.
+func Open(fsys disk.FS, data string, card func() uint64, warnings *health.Set) *Folder {
+	f := &Folder{fsys: fsys, cardID: card, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{}), stashes: map[string]bool{}}
 	close(f.last)
 	f.queue(0, func() {
-		if f.look(); f.Waiting() {
+		if f.look() {
 			f.tell()
 		}
 	})
 	return f
 }
 
-// Waiting reports whether there are files that may be part of the show. It goes by the last look at the folder, and by what has been kept since.
-func (f *Folder) Waiting() bool {
+// Waiting reports whether a card has files that may be part of the show, or whether that is not known yet.
+func (f *Folder) Waiting(card uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.waiting
+	return f.waiting == nil || f.waiting[card] || f.coming > 0 || f.moved
+}
+
+// FoundOn reports whether such files have been found on a card, and are still there as far as is known.
+func (f *Folder) FoundOn(card uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waiting[card]
+}
+
+// WaitingAnywhere is Waiting for all cards.
+func (f *Folder) WaitingAnywhere() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waiting == nil || len(f.waiting) > 0 || f.coming > 0 || f.moved
+}
+
+// Moved says that the files of the last look have been moved to the card that is there now.
+func (f *Folder) Moved() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.waiting[f.card] {
+		delete(f.waiting, f.card)
+		f.moved = true
+	}
 }
 
 // Look has Waiting renewed, since the user may have deleted the files, and a card may have brought some.
@@ -72,24 +104,33 @@ func (f *Folder) Look() {
 	f.looking = true
 	f.mu.Unlock()
 	if !queued {
-		f.queue(0, f.look)
+		f.queue(0, func() { f.look() })
 	}
 }
 
-func (f *Folder) look() {
+func (f *Folder) look() (found bool) {
+	card := f.cardID()
 	names, err := f.fsys.ReadDir(Name)
-	found := slices.ContainsFunc(names, func(name string) bool { return mayBeWanted(name) && !f.stashes[name] })
+	found = slices.ContainsFunc(names, func(name string) bool { return mayBeWanted(name) && !f.stashes[name] })
+	known := (found || err == nil || errors.Is(err, fs.ErrNotExist)) && f.cardID() == card
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if known := (err == nil || errors.Is(err, fs.ErrNotExist)) && f.unsaved == 0; known || found {
-		f.waiting = found
+	if f.looking = false; !known {
+		return false
 	}
-	f.looking = false
+	if f.waiting == nil {
+		f.waiting = map[uint64]bool{}
+	}
+	if f.card, f.moved, f.waiting[card] = card, false, true; !found {
+		delete(f.waiting, card)
+	}
+	return found
 }
 
 // mayBeWanted is also false for what file managers and players leave in a folder.
 func mayBeWanted(name string) bool {
-	return slices.Contains([]string{".aac", ".h264"}, filepath.Ext(name)) && !strings.HasPrefix(name, OffAirPrefix) && !strings.HasPrefix(name, ".")
+	return slices.Contains([]string{".aac", ".h264"}, filepath.Ext(name)) &&
+		!strings.HasSuffix(name, ingest.BriefSound) && !strings.HasPrefix(name, OffAirPrefix) && !strings.HasPrefix(name, ".")
 }
 
 // queue runs a job that writes so many bytes, after all earlier ones. It reports false, and does nothing, beyond maxBytes.
@@ -128,26 +169,29 @@ func (f *Folder) tell() {
 
 // Keep writes a whole file.
 func (f *Folder) Keep(name string, data []byte) {
-	f.mu.Lock()
-	f.unsaved, f.waiting = f.unsaved+1, f.waiting || mayBeWanted(name)
-	f.mu.Unlock()
+	wanted := 0
+	if mayBeWanted(name) {
+		wanted = 1
+	}
+	f.count(1, wanted, 0)
 	queued := f.queue(len(data), func() {
 		if err := f.add(name, data, true); err != nil {
 			f.fail(err)
-		} else if mayBeWanted(name) {
+		} else if wanted > 0 {
 			f.tell()
+			f.look()
 		}
-		f.count(-1, 0)
+		f.count(-1, -wanted, 0)
 	})
 	if !queued {
 		f.fail(fmt.Errorf("it has had %d MiB since the start", maxBytes>>20))
 	}
 }
 
-func (f *Folder) count(unsaved, bytes int) {
+func (f *Folder) count(unsaved, coming, bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.unsaved, f.bytes = f.unsaved+unsaved, f.bytes+bytes
+	f.unsaved, f.coming, f.bytes = f.unsaved+unsaved, f.coming+coming, f.bytes+bytes
 }
 
 // Stash adds to a file that matters only after a crash, so a failure is no loss.
@@ -155,7 +199,7 @@ func (f *Folder) Stash(name string, data []byte) {
 	f.queue(len(data), func() {
 		f.stashes[name] = true
 		f.add(name, data, false)
-		f.count(0, -len(data))
+		f.count(0, 0, -len(data))
 	})
 }
 

@@ -7,11 +7,12 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/health"
+	"umbra/internal/ingest"
 )
 
 func open(fsys disk.FS) (*Folder, *health.Set) {
 	warnings := health.NewSet(slog.New(slog.DiscardHandler))
-	return Open(fsys, "data", warnings), warnings
+	return Open(fsys, "data", func() uint64 { return 0 }, warnings), warnings
 }
 
 func TestAKeptFileOutlastsAPowerCutAndTheNextStartTellsOfIt(t *testing.T) {
@@ -62,18 +63,19 @@ func TestOnlyFilesThatMayBePartOfTheShowWait(t *testing.T) {
 	expect := func(when string, want bool) {
 		t.Helper()
 		f.Close()
-		if f.Look(); f.Close() != nil || f.Waiting() != want {
-			t.Errorf("%s, something waits: %v", when, f.Waiting())
+		if f.Look(); f.Close() != nil || f.Waiting(0) != want {
+			t.Errorf("%s, something waits: %v", when, f.Waiting(0))
 		}
 	}
 	f.Keep(OffAirPrefix+"a.aac", []byte("sound"))
+	f.Keep("a"+ingest.BriefSound, []byte("sound"))
 	f.Stash("b.h264", []byte("picture"))
-	expect("with a stash and sound from off air", false)
+	expect("with a stash, a crumb and sound from off air", false)
 	f, _ = open(fsys)
 	expect("after a crash", true)
 	fsys.Remove(Name + "/b.h264")
 	expect("once the user has deleted it", false)
-	if f.Keep("c.aac", []byte("sound")); !f.Waiting() {
+	if f.Keep("c.aac", []byte("sound")); !f.Waiting(0) {
 		t.Error("a file that is on its way does not wait")
 	}
 	expect("once that is saved", true)

@@ -39,7 +39,7 @@ func (o *origin) ingestURLs() ingestURLs {
 
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
-	o.leftovers = leftovers.Open(disk.Dir(o.Dir.Path), o.Dir.Path, o.Health)
+	o.leftovers = leftovers.Open(disk.Dir(o.Dir.Path), o.Dir.Path, func() uint64 { return 0 }, o.Health)
 	o.ingest = ingest.New(ingest.Config{
 		Sink: o.source.newFeed(nil), CutOff: o.keep.SetAside, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
 	})

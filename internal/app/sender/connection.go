@@ -107,7 +107,7 @@ func (c *connection) ping() (err error) {
 		}
 		parts := held.Parts[named:min(named+uplink.MaxParts, len(held.Parts))]
 		named += len(parts)
-		err = uplink.Write(c.control, uplink.Ping{At: at, Backlog: backlogOf(held), Undecided: held.MayOweMore() || c.leftovers.Waiting(), Leaving: c.leaving.Load(), Card: held.Card, Parts: parts})
+		err = uplink.Write(c.control, uplink.Ping{At: at, Backlog: backlogOf(held), Undecided: held.MayOweMore() || c.leftovers.Waiting(held.Card), Leaving: c.leaving.Load(), Card: held.Card, Parts: parts})
 	}
 	return err
 }

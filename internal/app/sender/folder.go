@@ -21,10 +21,13 @@ import (
 type folder struct {
 	path  string
 	drive *drive.Folder
+	// naming keeps two callers from each giving a new folder an id.
+	naming sync.Mutex
 
-	mu         sync.Mutex
-	number     int    // rises each time that the folder is opened
-	mountPoint string // of the folder that was opened last
+	mu             sync.Mutex
+	number         int    // rises each time that the folder is opened
+	mountPoint     string // of the folder that was opened last
+	leftoversMoved func()
 	// These are nil while the folder is away.
 	lock *datadir.Dir
 	root *os.Root // it still leads to the folder when a drive covers that
@@ -80,8 +83,19 @@ func (f *folder) files() disk.FS {
 	})
 }
 
+// afterMove has a function called whenever the leftovers have been moved to a drive. It must not use the folder.
+func (f *folder) afterMove(moved func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.leftoversMoved = moved
+}
+
 // id is spool.Config.Card.
-func (f *folder) id() uint64 { return loadFolderID(f.files()) }
+func (f *folder) id() uint64 {
+	f.naming.Lock()
+	defer f.naming.Unlock()
+	return loadFolderID(f.files())
+}
 
 // leftFree is the room that unwanted seconds leave for others, such as a camera's own files. It is at most a twentieth of a small drive.
 const leftFree = 2e9
@@ -135,7 +149,9 @@ func (f *folder) moveUp() error {
 		below.root.Remove(folderIDFile) // or a start without the drive would answer for this run
 		moveTree(below.root, disk.Dir(f.path), spool.Folder)
 		moveTree(below.root, disk.Dir(f.path), spool.LeftOutFolder)
-		moveTree(below.root, disk.Dir(f.path), leftovers.Name)
+		if moveTree(below.root, disk.Dir(f.path), leftovers.Name) == nil && f.leftoversMoved != nil {
+			f.leftoversMoved()
+		}
 	}
 	below.release()
 	return nil

@@ -32,9 +32,9 @@ func (s *sender) offAirSince(since unit.Instant) bool {
 
 // leftoversVerdict is verdict for what fits into no second.
 func (s *sender) leftoversVerdict() error {
-	if !s.leftovers.Waiting() {
+	if !s.leftovers.WaitingAnywhere() {
 		return nil
 	}
-	return fmt.Errorf("some sound or pictures fit into no second, so they are only in %s: play those files, since they may be from off air, "+
+	return fmt.Errorf("some sound or pictures fit into no second, so they are only in %s, on the card that was there then: play those files, since they may be from off air, "+
 		"add any that you want with 'umbra archive add', delete them, and run 'umbra send' again", filepath.Join(s.cfg.Data, leftovers.Name))
 }

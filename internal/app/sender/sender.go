@@ -108,15 +108,18 @@ func Run(ctx context.Context, cfg Config) error {
 	defer dir.close()
 	s := &sender{cfg: cfg, now: steadyClock(cfg.Wall), health: health.NewSet(cfg.Log)}
 	s.started = s.now()
+	s.leftovers = leftovers.Open(dir.files(), cfg.Data, dir.id, s.health)
+	dir.afterMove(s.leftovers.Moved)
 	s.spool, err = spool.Open(spool.Config{
-		FS: dir.files(), Folder: dir.check, Card: dir.id, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
+		FS: dir.files(), Folder: dir.check, Card: dir.id, HasMore: s.leftovers.FoundOn, NearlyFull: dir.nearlyFull, Now: s.now, Boot: s.boot(), MemoryBytes: memoryBytes,
 		Broadcast: cfg.Link.ID(), Given: uplink.Fingerprint(cfg.Link.ID(), cfg.Key), Accepted: cfg.Accepted,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", cfg.Data, err)
 	}
-	s.leftovers = leftovers.Open(dir.files(), cfg.Data, s.health)
-	err = errors.Join(s.run(ctx), s.leftovers.Close())
+	err = s.run(ctx)
+	s.leftovers.Look()
+	err = errors.Join(err, s.leftovers.Close())
 	held := s.spool.Close()
 	if held.LeftOut > 0 {
 		cfg.Log.Info("some video was not wanted, and stays until you delete it or the disk is nearly full", "seconds", held.LeftOut, "folder", filepath.Join(cfg.Data, spool.LeftOutFolder))
@@ -188,7 +191,6 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 		if refusal := s.origins.refusedByAll(); refusal != nil && (recorded == nil || time.Since(began) < startTime) {
 			return errors.Join(failure, refusal)
 		}
-		s.leftovers.Look()
 		last := held
 		held = s.spool.Status()
 		if held.Seconds < last.Seconds || held.Unconfirmed > last.Unconfirmed {

@@ -55,6 +55,7 @@ func backlogOf(s spool.Status) uplink.Backlog {
 func (s *sender) report(ctx context.Context) {
 	settled, movedAt := 0, time.Now()
 	for wait.For(ctx, time.Second) {
+		s.leftovers.Look()
 		held, answering := s.spool.Status(), s.origins.answering()
 		state := stateOf(answering, time.Since(held.GrewAt) < encoderSilence)
 		if answered := held.Settled + held.Refused; answered > settled || held.Seconds == held.Refused || state == Offline {

@@ -57,6 +57,9 @@ func (d Debtor) String() string {
 	case d.Left > 0:
 		return who + " does not answer, and had yet to deliver " + what
 	}
+	if d.Kind == SenderKind {
+		return who + " does not answer, and has not said that it is done (it says why when it exits)"
+	}
 	return who + " does not answer, and has not said that it is done"
 }
 

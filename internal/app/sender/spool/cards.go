@@ -24,6 +24,7 @@ type stay struct {
 func (s *Spool) changeCard(card uint64, owing, first bool) {
 	n := &s.own.note
 	if !first && card != n.Card {
+		owing = owing || s.cfg.HasMore(n.Card)
 		last := stay{Card: n.Card, Until: s.cfg.Now()}
 		s.left = slices.DeleteFunc(s.left, func(p sent.Part) bool { return p.Card == card })
 		s.left = append(s.left, sent.Part{Tape: s.own.id, Card: last.Card, Until: last.Until, Elsewhere: owing})

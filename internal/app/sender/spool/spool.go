@@ -27,6 +27,8 @@ type Config struct {
 	Folder func() (int, error)
 	// Card returns the id of the folder that is there now, or zero if it has none that will last.
 	Card func() uint64
+	// HasMore reports whether a card has something for the archive beside its seconds. It must not wait.
+	HasMore func(card uint64) bool
 	// NearlyFull reports whether that drive has so little room that other programs may soon fail to write.
 	NearlyFull func() bool
 	// Now is the tape's clock. It starts from the wall clock, and is never set.

@@ -37,8 +37,8 @@ func openWith(t *testing.T, fsys disk.FS, boot Boot, given string) *Spool {
 func configFor(fsys disk.FS) Config {
 	return Config{
 		FS: fsys, Folder: func() (int, error) { return 0, nil }, NearlyFull: func() bool { return false }, Broadcast: "eclipse", Given: "east's key",
-		Card: func() uint64 { return 0 },
-		Now:  func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes,
+		Card: func() uint64 { return 0 }, HasMore: func(uint64) bool { return false },
+		Now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }, MemoryBytes: 4 * fragments * pictureBytes,
 	}
 }
 
