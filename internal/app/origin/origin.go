@@ -226,7 +226,8 @@ func (o *origin) makeRoot() (err error) {
 			},
 			Decisions: o.director.Decisions(), OnDecisions: o.followDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			SignedClocks: o.record.current().Clocks, OnClock: o.record.noteClock,
-			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
+			Replacement: o.cfg.Backup != nil && !o.isBackup,
+			Reopen:      reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})
 	o.source.peer = o.Peer

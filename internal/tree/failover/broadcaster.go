@@ -38,6 +38,8 @@ type BroadcasterConfig struct {
 	Reopen bool
 	// Reopening may take back that later one too.
 	Reopening Reopening
+	// Replacement says that the node has the seat of a first origin that the link still names.
+	Replacement bool
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
 	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it. It must not block.

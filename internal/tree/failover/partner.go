@@ -91,6 +91,7 @@ func (p *partner) ownAddr() netip.AddrPort {
 func (p *partner) hurry() { p.sendAt = 0 }
 
 // advance sends a beacon if one is due, and returns when the next is. An origin that has lost the other, or never met it, calls all of the link's addresses.
+// So does a replacement, since the origin that it replaces may return, and does not know where it is.
 func (p *partner) advance(now unit.Instant) unit.Instant {
 	if now < p.sendAt {
 		return p.sendAt
@@ -102,7 +103,7 @@ func (p *partner) advance(now unit.Instant) unit.Instant {
 	if p.addr.IsValid() {
 		p.send(now, p.withDecisions(now, own), p.addr, p.last.Stamp)
 	}
-	if !p.present(now) {
+	if !p.present(now) || p.cfg.Replacement {
 		for _, addr := range p.cfg.Origins {
 			if addr != p.addr {
 				p.send(now, own, addr, 0)
