@@ -222,3 +222,27 @@ func TestAScreenPassesOnItsChildsWishForTheSmallPicture(t *testing.T) {
 		}
 	}
 }
+
+// The head tries for the full picture every few seconds, and passes on the little that comes.
+func TestAWeakHeadsTriesDoNotPutOffItsHeirsTest(t *testing.T) {
+	r, m := newScreenRig(), boastfulHead()
+	m.Head.Merit = m.Head.Merit&^wire.GetsFull | wire.GetsSmall
+	m.Flowing[chunk.Small], m.Sound, m.SlowLine, m.Heir = true, true, true, r.node.ID
+	r.getsSmall(func(unit.Instant) Reception {
+		return Reception{Wanted: true, Flowing: true, Healthy: true, Indoors: true, Parent: m.ID}
+	})
+	r.gets.Indoors, r.gets.Parent = true, m.ID
+	var tries []time.Duration
+	for was := true; r.now.Sub(start) < 5*time.Minute; {
+		r.gets.Flowing = r.now.Sub(start)%(4*time.Second) < 500*time.Millisecond
+		r.step(m)
+		stays := r.Guide(chunk.Full).Pause
+		if was && !stays {
+			tries = append(tries, r.now.Sub(start))
+		}
+		was = stays
+	}
+	if len(tries) < 3 || len(tries) > 8 || tries[0] > 15*time.Second {
+		t.Errorf("it should try soon, and then ever more seldom, and tried at %v", tries)
+	}
+}

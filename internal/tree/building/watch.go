@@ -19,7 +19,9 @@ type watch struct {
 	// The screen may ask outside for what it lacks from outingAt on, for tuning.OutingLasts.
 	outingAt unit.Instant
 	outing   bool
-	retest   unit.Backoff // between an heir's tries for the full picture
+	// An heir's next try for the full picture is due at retestAt, unless that is zero. Only a try that it has made lengthens the wait.
+	retestAt unit.Instant
+	retest   unit.Backoff
 
 	// A screen that wants only the small picture fetches it by itself once its parent has lacked it for a while, since smallAt.
 	smallAt      unit.Instant
@@ -91,8 +93,12 @@ func (s *Screen) judgeWait(now unit.Instant) {
 	}
 	if lacks != w.lack || now > w.outingAt.Add(tuning.OutingLasts) {
 		// A head cannot tell a slow line from its own poor Wi-Fi. So its heir tests that soon, and then ever more seldom.
+		// The head's own tries bring a moment of the full picture, and must not put that off.
 		if lacks == heirLacksFull {
-			patience = w.retest.Next(s.rand, tuning.OutingLasts, patience)
+			if w.retestAt == 0 {
+				w.retestAt = now.Add(w.retest.Next(s.rand, tuning.OutingLasts, patience))
+			}
+			patience = max(w.retestAt.Sub(now), tuning.HeirPatience)
 		} else if lacks != heirLacksAll {
 			patience = unit.Jitter(s.rand, patience)
 		}
@@ -103,4 +109,7 @@ func (s *Screen) judgeWait(now unit.Instant) {
 	}
 	w.fetchesSmall = now.Sub(w.smallAt) > tuning.HeirPatience
 	w.outing = lacks != lacksNothing && now >= w.outingAt
+	if w.outing && lacks == heirLacksFull {
+		w.retestAt = 0
+	}
 }
