@@ -77,6 +77,8 @@ type Config struct {
 	Origins []netip.AddrPort
 	// Entries are the entry peers that the link names. A joiner asks them for a place before it asks the origin.
 	Entries []netip.AddrPort
+	// AtHome, if it is set, reports whether a host is on one of the computer's own networks. Peers may not steer the node there.
+	AtHome func(host netip.Addr) bool
 	// Carrier is nil if the datagrams go only over UDP.
 	Carrier conn.Carrier
 	// Verifier checks against the broadcast's key, for that picture.

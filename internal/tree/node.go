@@ -52,7 +52,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 	n.Account, n.Uplink = new(ledger.Ledger).Open(), &lane.Uplink{Limit: cfg.MaxUpload}
 	n.Uplink.Declare(cfg.Upload)
 	n.Conns = conn.Table{
-		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: n.Uplink, Closed: closed},
+		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: n.Uplink, Closed: closed, AtHome: cfg.AtHome},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
 	r.directory = building.NewDirectory(n, cfg.Seed)

@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/internal/net/ownaddr"
 	"umbra/internal/net/ownline"
 	"umbra/internal/net/wire"
 	"umbra/internal/play"
@@ -132,7 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
+			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), AtHome: ownaddr.AtHome, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
 			Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless, Gateway: cfg.Gateway != "",
 			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless,
 		},

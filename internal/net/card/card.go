@@ -96,8 +96,11 @@ func NameOf(host string) Name {
 
 // Beside returns the card's IPv6 address, if a screen whose own address is own may send to it.
 func (c Card) Beside(own netip.Addr) (netip.AddrPort, bool) {
-	return c.IPv6, c.IPv6.Port() >= leastPort && Unguessable(c.IPv6.Addr()) && wire.HostOf(own).Contains(c.IPv6.Addr())
+	return c.IPv6, Harmless(c.IPv6) && wire.HostOf(own).Contains(c.IPv6.Addr())
 }
+
+// Harmless reports whether a stranger may name an IPv6 address on the receiver's own network: it is not one to guess, nor a system's service.
+func Harmless(a netip.AddrPort) bool { return a.Port() >= leastPort && Unguessable(a.Addr()) }
 
 // Unguessable reports whether a is a public IPv6 address whose second half looks random, as a laptop's or a phone's does.
 // Routers and printers have small numbers there, or their hardware's address.

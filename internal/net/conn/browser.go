@@ -42,6 +42,7 @@ type Connector interface {
 
 // SetCarrier tells a new table what carries its datagrams. It may be nil. entries are those in the link.
 func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
+	t.entries = entries
 	if carrier != nil {
 		t.NAT.Traits = carrier.Traits
 		t.connector, _ = carrier.(Connector)

@@ -81,6 +81,8 @@ type Config struct {
 	Uplink *lane.Uplink
 	// Closed is called for each connection that has left the table.
 	Closed func(now unit.Instant, c *Conn)
+	// AtHome, if it is set, reports whether a host is on one of the computer's own networks.
+	AtHome func(host netip.Addr) bool
 }
 
 // Table is one node's connections.
@@ -99,7 +101,8 @@ type Table struct {
 	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
 	LaneBytes int
 
-	connector              Connector // nil in a program
+	connector              Connector        // nil in a program
+	entries                []netip.AddrPort // those in the link
 	conns                  []*Conn
 	index                  *index // nil until the table has been large
 	out                    wire.Packet
@@ -169,7 +172,7 @@ func (t *Table) idlest() (idlest *Conn) {
 // Dial starts a connection to peer. It returns nil if the table is full.
 func (t *Table) Dial(now unit.Instant, peer wire.Offer) *Conn {
 	self := t.NAT.Self()
-	peer.Contact = nat.Towards(&self, peer.Contact)
+	peer.Contact = t.towards(&self, peer.Contact)
 	c := t.add(now, peer, dialling)
 	if c != nil {
 		c.setup = nat.SetupTime(&self, &peer.Contact)

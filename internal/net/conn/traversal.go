@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
-	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
@@ -19,18 +18,6 @@ import (
 
 // strangerAnswerBytes is the size of the largest answer to a stranger.
 const strangerAnswerBytes = 133
-
-// MayContact reports whether the node may send to an address that a peer told it of.
-func (t *Table) MayContact(addr netip.AddrPort) bool {
-	return wire.Public.Allows(addr) ||
-		slices.ContainsFunc(t.Origins, func(o netip.AddrPort) bool { return wire.ScopeOf(o.Addr()).Allows(addr) })
-}
-
-// CanReach reports whether a dial to peer can succeed.
-func (t *Table) CanReach(peer *wire.Contact) bool {
-	self := t.NAT.Self()
-	return nat.Compatible(&self, peer) && t.MayContact(nat.Towards(&self, *peer).Addr)
-}
 
 // OriginAt returns the origin's contact, given the address in use. Its own offers have none, because the link names them.
 func (t *Table) OriginAt(origin wire.Contact, addr netip.AddrPort) wire.Contact {

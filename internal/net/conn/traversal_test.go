@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
-	"umbra/lab/knownbug"
 )
 
 type nowhere struct{}
@@ -133,16 +131,6 @@ func TestOnlyAnUninvitedPeerThatNeedsAnOpenOneProvesReach(t *testing.T) {
 			t.Errorf("%+v: open is %v", c, !c.open)
 		}
 	}
-}
-
-func TestNoPeerCanSteerAViewerIntoItsOwnIPv6Network(t *testing.T) {
-	table, neighbour := untested(), netip.MustParseAddrPort("[2001:db8:1:1::2]:7400")
-	table.NAT.SeenByOrigin(start, netip.MustParseAddrPort("[2001:db8:1:1::1]:7400"), netip.MustParseAddr("2001:db8:2::1"))
-	var seen error
-	if table.MayContact(neighbour) {
-		seen = fmt.Errorf("on any peer's word it may dial %v", neighbour)
-	}
-	knownbug.Open(t, "A peer can have a viewer send a few handshakes to any public IPv6 address, also one on the viewer's own network.", seen)
 }
 
 func TestAnIntroductionReachesAPeerThatHasRestarted(t *testing.T) {

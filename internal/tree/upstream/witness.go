@@ -148,7 +148,7 @@ const maxLearnt = 4
 // learnOrigin keeps an address that a bulletin names, so that a link from before there was a backup works too.
 func (u *Upstream) learnOrigin(at netip.AddrPort) {
 	w, conns := &u.witness, &u.node.Conns
-	if !conns.MayContact(at) {
+	if !conns.InScope(at) {
 		return
 	}
 	w.learnt = slices.DeleteFunc(w.learnt, func(a netip.AddrPort) bool { return a == at })
