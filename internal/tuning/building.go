@@ -54,6 +54,8 @@ const (
 	FirstShun = 5 * time.Second
 	// LastShun bounds that time, which soon applies among strangers behind a carrier's address.
 	LastShun = 20 * time.Minute
+	// ProbeEvery is how long after its last call a screen makes one more, whatever has failed. It is less than the time between two visits.
+	ProbeEvery = LastCompanyVisit / 2
 )
 
 // The indoor tree.

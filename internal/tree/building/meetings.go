@@ -31,6 +31,8 @@ type meetings struct {
 	failed int
 	// refuted also counts those to which a path should have opened by now.
 	refuted int
+	// probeAt is when the screen may next make one call in spite of those failures, since a network can change.
+	probeAt unit.Instant
 }
 
 type meeting struct {
@@ -55,6 +57,8 @@ func (m *meeting) patience() time.Duration {
 type shunned struct {
 	peer  identity.ID
 	until unit.Instant
+	// unreached says that a call to it has failed. Otherwise it has failed as a parent.
+	unreached bool
 }
 
 func (ms *meetings) with(peer identity.ID, called bool) *meeting {
@@ -86,6 +90,7 @@ func (ms *meetings) overdue(now unit.Instant, m *meeting) bool {
 // call starts to meet a screen that the directory has named.
 func (ms *meetings) call(now unit.Instant, door *wire.Door) {
 	if ms.with(door.ID, false) == nil && len(ms.open) < maxMeetings {
+		ms.probeAt = now.Add(max(tuning.ProbeEvery, ms.s.visits.crowdPause()))
 		ms.open = append(ms.open, &meeting{peer: door.ID, door: *door, by: ms.s.visits.current(), began: now})
 	}
 }
@@ -158,17 +163,22 @@ func (ms *meetings) send(now unit.Instant, m *meeting, card wire.Card) bool {
 
 func (ms *meetings) giveUp(now unit.Instant, m *meeting) {
 	if m.answeredAt == 0 && !m.door.Absent { // the cards may have been lost on a full line
-		ms.shun(m.peer, now.Add(tuning.FirstShun))
+		ms.shun(shunned{m.peer, now.Add(tuning.FirstShun), true})
 		return
 	}
 	if m.answeredAt != 0 {
 		ms.failed++
 	}
-	ms.shun(m.peer, now.Add(ms.backoff.Next(ms.s.rand, tuning.FirstShun, tuning.LastShun)))
+	ms.shun(shunned{m.peer, now.Add(ms.backoff.Next(ms.s.rand, tuning.FirstShun, tuning.LastShun)), true})
 }
 
-func (ms *meetings) shun(peer identity.ID, until unit.Instant) {
-	ms.shunned = bounded.Push(slices.DeleteFunc(ms.shunned, func(s shunned) bool { return s.peer == peer }), shunned{peer, until}, maxShunned)
+func (ms *meetings) shun(peer shunned) {
+	ms.shunned = bounded.Push(slices.DeleteFunc(ms.shunned, func(s shunned) bool { return s.peer == peer.peer }), peer, maxShunned)
+}
+
+// distrusts reports whether a peer is shunned for what it did as a parent.
+func (ms *meetings) distrusts(now unit.Instant, peer identity.ID) bool {
+	return slices.ContainsFunc(ms.shunned, func(s shunned) bool { return s.peer == peer && now < s.until && !s.unreached })
 }
 
 func (ms *meetings) shuns(now unit.Instant, peer identity.ID) bool {

@@ -124,7 +124,7 @@ func (s *Screen) meetHeir(now unit.Instant) {
 func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
 	for _, n := range s.neighbours {
 		fresh := n.said != nil && n.heardAt > n.refusedAt && now.Sub(n.refusedAt) > tuning.GrantTime
-		if !fresh || n.lease != nil || !s.suits(&n.said.Door) || slices.Contains(n.said.Path, s.node.ID.Tag()) || s.meetings.shuns(now, n.id) {
+		if !fresh || n.lease != nil || !s.suits(&n.said.Door) || slices.Contains(n.said.Path, s.node.ID.Tag()) || s.meetings.distrusts(now, n.id) {
 			continue
 		}
 		if best == nil || compareDoors(&n.said.Door, &best.said.Door) < 0 {
@@ -137,7 +137,9 @@ func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
 func (s *Screen) callDoors(now unit.Instant) {
 	for i := range s.search.doors {
 		d := &s.search.doors[i]
-		if s.meetings.mayCall(now, d) && s.suits(d) && s.mayBeThere(now, d) && !s.heardFrom(d.ID) && s.worthCalling(d) {
+		hopeful := s.mayBeThere(now, d) && s.worthCalling(d)
+		probes := s.meetings.failed > 0 && now >= s.meetings.probeAt && !s.meetings.distrusts(now, d.ID)
+		if s.meetings.mayCall(now, d) && s.suits(d) && !s.heardFrom(d.ID) && (hopeful || probes) {
 			s.meetings.call(now, d)
 		}
 	}

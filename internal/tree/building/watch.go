@@ -63,7 +63,7 @@ func (s *Screen) judgeParent(now unit.Instant) {
 		parent.refusedAt = now
 		s.family.leave(now)
 	case w.cheated || w.owed > tuning.CheatedAfter:
-		s.meetings.shun(parent.id, now.Add(tuning.AvoidFor))
+		s.meetings.shun(shunned{peer: parent.id, until: now.Add(tuning.AvoidFor)})
 		s.family.leave(now)
 	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0:
 		s.heir = true
