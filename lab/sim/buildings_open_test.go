@@ -55,11 +55,9 @@ func TestScreensShareOnceTheirNetworkAllowsIt(t *testing.T) {
 			router.LAN = netmodel.OpenLAN
 		}
 	}})
-	var seen error
 	if copies := r.CopiesPerBuilding.Max; copies > 1.5 {
-		seen = fmt.Errorf("a minute later the line still carries %.1f copies", copies)
+		t.Errorf("a minute later the line still carries %.1f copies", copies)
 	}
-	knownbug.Open(t, "Screens that have failed to reach each other may go on without sharing after the network or a firewall has allowed it.", seen)
 }
 
 // The line carries a small picture for about five of the twenty, so those that come last must wait.
