@@ -217,10 +217,13 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	seen := v.seenBy(r)
-	if last := seen.files[len(seen.files)-1]; seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) && seen.allHaveLast(r) {
-		needsLast := last.fetchers.mayNotHaveBegun()
-		holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, needsLast, r) })
-		return
+	if last := seen.last(); seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) {
+		// One reload in vain may save a player's last segments. A second could end it, or another that looks like it.
+		if again := last.fetchers.reloadsAgain(r); again || seen.allHaveLast(r) {
+			needsLast := !again && last.fetchers.mayNotHaveBegun(r)
+			holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, needsLast, r) })
+			return
+		}
 	}
 	if v.whyRefused(g.isCurrent()) != "" && v.state != playout.SourceIdle {
 		select {
@@ -230,7 +233,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		}
 		v = g.current.Load()
 	}
-	text, varies, caching := g.playlist(v, r)
+	text, varies, caching := g.playlist(v.seenBy(r), r)
 	if varies {
 		w.Header().Set("Vary", "User-Agent")
 	}
@@ -257,6 +260,9 @@ func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, needsLas
 			return nil
 		}
 		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {
+			if needsLast || v.former == nil || v.former.last() != last {
+				v = v.seenBy(r)
+			}
 			text, _, _ := g.playlist(v, r)
 			return text
 		}
@@ -270,7 +276,7 @@ func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, needsLas
 
 // playlist returns the view's playlist for a player, whether others get another, and how it may be cached.
 func (g *Gateway) playlist(v *gatewayView, r *http.Request) (text []byte, varies bool, caching string) {
-	v, userAgent := v.seenBy(r), r.UserAgent()
+	userAgent := r.UserAgent()
 	files, all := v.run()
 	listed, owes := all.window(), time.Now().Before(v.owed.until)
 	if owes && usesFFmpeg(userAgent) {

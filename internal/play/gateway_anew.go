@@ -23,7 +23,7 @@ func (v *gatewayView) seenBy(r *http.Request) *gatewayView {
 	if v.former == nil || !usesFFmpeg(r.UserAgent()) {
 		return v
 	}
-	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && (!v.former.allHaveLast(r) || v.former.last().fetchers.mayNotHaveBegun()) {
+	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && (!v.former.allHaveLast(r) || v.former.last().fetchers.mayNotHaveBegun(r)) {
 		return v.former
 	}
 	return v

@@ -97,29 +97,29 @@ func TestAnFFmpegThatReadsAtPlayingSpeedGetsTheOldPlaylistsEnd(t *testing.T) {
 		synctest.Wait()
 		old := g.current.Load().files
 		for _, f := range slices.Concat(old, old[:playlistLength-2]) {
-			asFFmpeg(g, "/live/"+f.name, false)
+			ffmpeg8.ask(g, "/live/"+f.name, false)
 		}
 		h.Chunk(chunks[playlistLength])
 		time.Sleep(pacedLag - time.Second)
 		for _, throughCache := range []bool{false, true} {
-			if answer := asFFmpeg(g, "/live.m3u8", throughCache); !strings.Contains(answer.Body.String(), old[len(old)-1].name) || answer.Header().Get("Cache-Control") != noCaching {
+			if answer := ffmpeg8.ask(g, "/live.m3u8", throughCache); !strings.Contains(answer.Body.String(), old[len(old)-1].name) || answer.Header().Get("Cache-Control") != noCaching {
 				t.Errorf("it gets %v and\n%s", answer.Header(), answer.Body)
 			}
 		}
 		if len(listedBy(g)) != 1 {
 			t.Error("other players still get the old playlist")
 		}
-		if time.Sleep(2 * time.Second); !strings.Contains(asFFmpeg(g, "/live.m3u8", false).Body.String(), old[0].name) {
+		if time.Sleep(2 * time.Second); !strings.Contains(ffmpeg8.ask(g, "/live.m3u8", false).Body.String(), old[0].name) {
 			t.Error("the old playlist has gone, though the gateway can see that the player lacks its end")
 		}
 		for _, f := range old[playlistLength-2:] {
-			asFFmpeg(g, "/live/"+f.name, false)
+			ffmpeg8.ask(g, "/live/"+f.name, false)
 		}
-		if !strings.Contains(asFFmpeg(g, "/live.m3u8", false).Body.String(), old[0].name) {
+		if !strings.Contains(ffmpeg8.ask(g, "/live.m3u8", false).Body.String(), old[0].name) {
 			t.Error("the old playlist has gone, though the player has only just asked for its end")
 		}
 		time.Sleep(liveTarget)
-		if list := asFFmpeg(g, "/live.m3u8", false).Body.String(); strings.Count(list, "#EXTINF") != 1 {
+		if list := ffmpeg8.ask(g, "/live.m3u8", false).Body.String(); strings.Count(list, "#EXTINF") != 1 {
 			t.Errorf("when it has all, it gets\n%s", list)
 		}
 	})

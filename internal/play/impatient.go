@@ -1,7 +1,7 @@
 package play
 
 // Some versions of ffmpeg, and mpv with them, quit as if the show had ended when two reloads in a row have nothing new.
-// Nothing in a request tells those versions from the rest. So any that has the last segment gets its next playlist only with a new one.
+// Not every request tells those versions from the rest. So any that has the last segment gets its next playlist only with a new one.
 
 import (
 	"context"
@@ -24,8 +24,14 @@ const (
 // fetchers are up to maxStreams players of that kind that have asked for a segment.
 type fetchers struct {
 	mu      sync.Mutex
-	players map[uint64]int // several on one host can look alike
-	latest  time.Time
+	players map[uint64]fetches // several on one host can look alike
+	// reloaded has the connections on which a playlist was asked for while this segment was its last, and overdue.
+	reloaded map[string]bool
+}
+
+type fetches struct {
+	count  int
+	latest time.Time
 }
 
 var playerSeed = maphash.MakeSeed()
@@ -40,18 +46,34 @@ func (f *fetchers) note(r *http.Request) {
 	defer f.mu.Unlock()
 	if usesFFmpeg(r.UserAgent()) && len(f.players) < maxStreams {
 		if f.players == nil {
-			f.players = map[uint64]int{}
+			f.players = map[uint64]fetches{}
 		}
-		f.players[playerOf(r)]++
-		f.latest = time.Now()
+		f.players[playerOf(r)] = fetches{f.players[playerOf(r)].count + 1, time.Now()}
 	}
 }
 
-// mayNotHaveBegun reports whether one has only just asked. ffmpeg asks a segment ahead, and drops that one if a reload no longer lists it.
-func (f *fetchers) mayNotHaveBegun() bool {
+// mayNotHaveBegun reports whether the one that asks, or one like it, has only just asked. ffmpeg asks a segment ahead, and drops that one if a reload no longer lists it.
+func (f *fetchers) mayNotHaveBegun(r *http.Request) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.latest) < liveTarget
+	return time.Since(f.players[playerOf(r)].latest) < liveTarget
+}
+
+// reloadsAgain notes a reload by ffmpeg 6, and reports whether its connection has made one before. Only that tells players that look alike apart.
+func (f *fetchers) reloadsAgain(r *http.Request) bool {
+	if !strings.HasPrefix(r.UserAgent(), "Lavf/60.") {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	again := f.reloaded[r.RemoteAddr]
+	if f.reloaded == nil {
+		f.reloaded = map[string]bool{}
+	}
+	if len(f.reloaded) < maxStreams {
+		f.reloaded[r.RemoteAddr] = true
+	}
+	return again
 }
 
 // isDirect reports whether a request of such a player has come through no cache, which would take its Range away.
@@ -61,7 +83,7 @@ func isDirect(r *http.Request) bool { return r.Header.Get("Range") != "" }
 func (f *fetchers) like(r *http.Request) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.players[playerOf(r)]
+	return f.players[playerOf(r)].count
 }
 
 // waitsForNext reports whether a request for the playlist is a reload by one of them, and the segment, which came at the given time, is no longer new.

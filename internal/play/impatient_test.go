@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,14 +14,27 @@ import (
 	"umbra/lab/knownbug"
 )
 
-// asFFmpeg asks as ffmpeg does, or as a cache does for it.
-func asFFmpeg(server http.Handler, path string, throughCache bool) *httptest.ResponseRecorder {
+// ffmpegPlayer is a version of ffmpeg, and the port from which it asks.
+type ffmpegPlayer struct {
+	userAgent string
+	port      int
+}
+
+var ffmpeg6, ffmpeg8 = ffmpegPlayer{"Lavf/60.16.100", 1}, ffmpegPlayer{"Lavf/62.3.100", 2}
+
+// ask asks as the player does, or as a cache does for it.
+func (p ffmpegPlayer) ask(server http.Handler, path string, throughCache bool) *httptest.ResponseRecorder {
 	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
-	if r.Header.Set("User-Agent", "Lavf/60.16.100"); !throughCache {
+	r.RemoteAddr = fmt.Sprint("192.0.2.1:", p.port)
+	if r.Header.Set("User-Agent", p.userAgent); !throughCache {
 		r.Header.Set("Range", "bytes=0-")
 	}
 	server.ServeHTTP(w, r)
 	return w
+}
+
+func asFFmpeg(server http.Handler, path string, throughCache bool) *httptest.ResponseRecorder {
+	return ffmpeg6.ask(server, path, throughCache)
 }
 
 // reloadsWhileAway has the encoder stay away for a while, and returns how many of ffmpeg's reloads have nothing new.
@@ -77,4 +91,30 @@ func TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache(t *testing.T) {
 		seen = fmt.Errorf("%d reloads had nothing new", inVain)
 	}
 	knownbug.Open(t, "Behind a cache, ffmpeg 6 quits HLS with 0 when the encoder restarts or the backup takes over.", seen)
+}
+
+// One player records, and has the old playlist's end at once. The other reads at playing speed, and fetches it seconds later.
+func TestAnotherPlayerDoesNotMakeFFmpeg6QuitAtATakeover(t *testing.T) {
+	chunks := takenOver(t)
+	for _, paced := range []ffmpegPlayer{ffmpeg8, {ffmpeg6.userAgent, 3}} {
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			for _, c := range chunks[:playlistLength] {
+				h.Chunk(c)
+			}
+			synctest.Wait()
+			old := g.current.Load().files
+			for i, f := range old {
+				asFFmpeg(g, "/live/"+f.name, false)
+				time.AfterFunc(time.Duration(max(0, i-playlistLength+3))*time.Second, func() { paced.ask(g, "/live/"+f.name, false) })
+			}
+			h.Chunk(chunks[playlistLength])
+			inVain := 0
+			for time.Sleep(overdue); strings.Contains(asFFmpeg(g, "/live.m3u8", false).Body.String(), old[0].name); time.Sleep(liveTarget / 2) {
+				inVain++
+			}
+			if inVain > 1 {
+				t.Errorf("beside %s, %d reloads had nothing new", paced.userAgent, inVain)
+			}
+		})
+	}
 }
