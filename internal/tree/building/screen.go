@@ -286,7 +286,7 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	outing := s.watch.outing && (picture == chunk.Small || !parent.said.SlowLine || s.watch.lack < lacksAll || !s.feeds[chunk.Full].HasSmall)
 	stay := !outing && !byItself
 	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
-	if parent.said.Flowing[picture] && (stay || parent.said.Sound) {
+	if parent.said.Flowing[picture] && (stay || parent.said.Sound) && (picture == chunk.Small || !s.testsLine()) {
 		g.Feeder = parent.id
 	}
 	return g

@@ -176,6 +176,12 @@ func TestAnHeirSoonTestsALineThatTheHeadCallsSlow(t *testing.T) {
 		t.Fatalf("it did not ask for the full picture for %v", wait)
 	}
 	r.gets.Flowing, r.gets.Healthy, r.gets.Parent = true, true, id(9)
+	m.Flowing[chunk.Full] = true
+	r.step(m)
+	if !r.Status().Fed || !r.Guide(chunk.Full).Feeder.IsZero() {
+		t.Errorf("a moment of the full picture, its own or the head's, has ended the test: %+v", r.Guide(chunk.Full))
+	}
+	r.gets.Fitted = true
 	r.step(m)
 	if r.Status().Fed || r.Guide(chunk.Full).Barred {
 		t.Errorf("it gets the full picture, and does not lead with it: %+v", r.Guide(chunk.Full))

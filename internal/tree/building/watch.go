@@ -65,7 +65,7 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	case w.cheated || w.owed > tuning.CheatedAfter:
 		s.meetings.shun(shunned{peer: parent.id, until: now.Add(tuning.AvoidFor)})
 		s.family.leave(now)
-	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0:
+	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0 && (s.feeds[chunk.Full].Fitted || !s.testsLine()):
 		s.heir = true
 		s.family.leave(now)
 		if s.merit.Picture() == wire.GetsFull { // it was the old head's own link that was slow, and not the line
@@ -74,6 +74,12 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	default:
 		s.judgeWait(now)
 	}
+}
+
+// testsLine reports whether the screen gets the full picture from outside, over a line that its head calls slow.
+// The first moments come well over any line, so they prove nothing, for this screen or for the head.
+func (s *Screen) testsLine() bool {
+	return s.family.parent.said.SlowLine && s.merit.Picture() == wire.GetsFull
 }
 
 // judgeWait lets a screen try outside now and then while its tree brings it less than it wants, because the head may be at fault.
