@@ -22,7 +22,14 @@ type Origin struct {
 	rate    unit.Rate         // at which the small picture is offered
 	follows *tree.Origin
 	root    *tree.SmallRoot
+
+	onAir     bool         // at the last Advance, it acted and the show had not ended
+	endSentAt unit.Instant // when the last end will have reached its children, in both pictures
+	willQuit  bool         // once that is so
 }
+
+// endTakes is how long an end needs to reach an origin's children. The small picture's waits up to 1.5 s for its last chunk.
+const endTakes = 2500 * time.Millisecond
 
 // NewOrigin returns an origin that also sends the small picture, if cfg has one.
 func NewOrigin(now unit.Instant, cfg failover.BroadcasterConfig, env tree.Env) *Origin {
@@ -62,7 +69,31 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 	if acting := o.Full.Acting(); acting != o.follows && o.cfg.Rate != 0 && !o.quitting {
 		o.follow(now, acting)
 	}
-	return min(next, o.advanceSmall(now))
+	return min(next, o.advanceSmall(now), o.quitIfDue(now))
+}
+
+// Quit implements tree.Node. Just after an end it waits for that to go out, or viewers would say "behind" for good.
+func (o *Origin) Quit(now unit.Instant) {
+	o.willQuit = true
+	o.quitIfDue(now)
+}
+
+// quitIfDue returns when to call Advance next.
+func (o *Origin) quitIfDue(now unit.Instant) unit.Instant {
+	acting := o.Full.Acting()
+	ended := acting != nil && acting.Slicer.Ended()
+	if o.onAir && ended {
+		o.endSentAt = now.Add(endTakes)
+	}
+	o.onAir = acting != nil && !ended
+	switch {
+	case !o.willQuit || o.quitting:
+		return unit.Never
+	case ended && now < o.endSentAt:
+		return o.endSentAt
+	}
+	o.nodes.Quit(now)
+	return now
 }
 
 // follow ends the small root, and makes another if the origin acts.

@@ -161,3 +161,20 @@ func TestTheSmallPictureHasTheNotesBeforeARunsFirstChunkEnds(t *testing.T) {
 		t.Errorf("its notes are %q", notes)
 	}
 }
+
+func TestAnOriginThatIsStoppedJustAfterTheEndStillSendsIt(t *testing.T) {
+	for _, saves := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			h := newHome(t, fastLine)
+			h.viewer.SaveData(h.now, saves)
+			h.run(10.2)
+			h.origin.Full.SetEnded(h.now, true)
+			h.origin.Quit(h.now)
+			if h.run(3); !h.origin.Done() {
+				t.Error("it has not quit")
+			}
+			h.run(10)
+			h.expectState(playout.Ended)
+		})
+	}
+}
