@@ -46,6 +46,8 @@ func (v *Variants) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.URL.Path == masterName && (r.Method == http.MethodGet || r.Method == http.MethodHead):
 		v.serveMaster(forAnyPage(w), r)
+	case r.URL.Path == "/"+smallVariant+".m3u8" && !v.hasSmall(): // its last state would stand for ever
+		unavailable(forAnyPage(w), "This broadcast has no small picture now.")
 	case strings.HasPrefix(r.URL.Path, "/"+smallVariant):
 		v.Gateways[chunk.Small].ServeHTTP(w, r)
 	default:

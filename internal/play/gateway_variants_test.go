@@ -54,6 +54,11 @@ func TestAGatewayOffersTheSmallPictureAsASecondVariant(t *testing.T) {
 		wantMaster(http.StatusServiceUnavailable, "the small picture")
 		play(chunk.Small, 300*unit.Kbps)
 		wantMaster(http.StatusOK, full+small+"$")
+		hasSmall = false
+		if code := askGateway(v, "GET", "/live-small.m3u8").Code; code != http.StatusServiceUnavailable {
+			t.Errorf("with the small picture switched off, its playlist gets %d", code)
+		}
+		hasSmall = true
 
 		text := askGateway(v, "GET", "/live-small.m3u8").Body.String()
 		if marked := regexp.MustCompile(moveUpTitle+`\n.*[246]\.m4s`).FindAllString(text, -1); len(marked) != 3 || strings.Count(text, moveUpTitle) != 3 {

@@ -26,3 +26,13 @@ func smallParent(node tree.Node) identity.ID {
 	}
 	return identity.ID{}
 }
+
+// SmallSignedAt is Status.SignedAt for a viewer's small picture, or zero if it is not in that tree.
+func (p *Peer) SmallSignedAt() (at unit.Instant) {
+	p.Do(func(node tree.Node, now unit.Instant) {
+		if viewer, ok := node.(*pictures.Viewer); ok && viewer.SmallNode() != nil {
+			at = viewer.SmallNode().Status(now).SignedAt
+		}
+	})
+	return at
+}

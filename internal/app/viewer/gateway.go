@@ -10,6 +10,7 @@ import (
 	"umbra/internal/base/wait"
 	"umbra/internal/net/ownaddr"
 	"umbra/internal/play"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 )
@@ -26,9 +27,9 @@ func (v *viewer) openGateway() (string, error) {
 		return "", err
 	}
 	variants := play.NewVariants(v.hub, v.smallHub, func() bool { return v.Peer.Status().Showing.Offered })
-	for _, gateway := range variants.Gateways {
+	for picture, gateway := range variants.Gateways {
 		v.Go(gateway.Run)
-		v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway); return nil })
+		v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway, chunk.Picture(picture)); return nil })
 	}
 	v.Go(func(ctx context.Context) error { return httpapi.Serve(ctx, listener, variants, v.Log) })
 	return "http://" + ownaddr.Shared(listener.Addr()).String() + "/live.m3u8", nil
@@ -47,11 +48,14 @@ const originSilence = 2 * time.Second
 
 // watchForOutages tells a stopped show from a fault of the gateway's own line: the origin is silent, and other peers are not.
 // It tells a late source from a late gateway too: the origin's slices come in time. And it tells an origin whose counts have fallen.
-func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway) {
+func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway, picture chunk.Picture) {
 	for heard := uint64(0); wait.For(ctx, time.Second); {
 		s := v.Peer.Status()
 		if s.Unanswered >= originSilence && s.Datagrams.Received > heard {
 			gateway.NoteStopped()
+		}
+		if picture == chunk.Small { // one tree can fail while the other does not
+			s.SignedAt = v.Peer.SmallSignedAt()
 		}
 		if s.OriginNow != 0 && s.OriginNow.Sub(s.SignedAt) < originSilence {
 			gateway.NoteCurrent()
