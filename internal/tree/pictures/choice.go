@@ -128,6 +128,7 @@ func (v *Viewer) choose(now unit.Instant) {
 		small.StandsIn(lacking && v.screen.hasPlayed() && !v.cfg.Keeper && v.screen.fullState != playout.Ended)
 		v.screen.need(lacking || v.screen.awaitsKeyframe())
 	}
+	v.screen.offer(v.Full.HearsOfSmall())
 	v.Full.HasSmall(v.Full.HearsOfSmall() && !v.cfg.Keeper, small)
 	c := &v.choice
 	ready := c.forgoes || v.screen.fullState != playout.Live || now.Sub(c.savingSince) >= saveAnywayAfter ||

@@ -31,6 +31,8 @@ type screen struct {
 	fullState  playout.State
 	smallState playout.State // as its node says
 	told       playout.State // as the small sink last heard
+	meant      playout.State // which is this, unless the small picture has been withdrawn
+	withdrawn  bool          // the broadcast has none
 
 	// A player can show the full chunks from upAt to lastFull. upAt is zero while the small picture has the newest second.
 	upAt       place
@@ -46,7 +48,7 @@ type screen struct {
 }
 
 func newScreen(full playout.Sink, cfg ViewerConfig) screen {
-	s := screen{full: full, small: cfg.Small, whole: cfg.WholeSmall, shown: cfg.Played, told: Unused}
+	s := screen{full: full, small: cfg.Small, whole: cfg.WholeSmall, shown: cfg.Played, told: Unused, meant: Unused}
 	s.lastSmall.Seq = cfg.Played
 	return s
 }
@@ -175,9 +177,22 @@ func (s *screen) reportSmallGap(next uint64) {
 	}
 }
 
+// offer says whether the broadcast has a small picture. It is also called when the full one's state has changed.
+func (s *screen) offer(offered bool) {
+	if s.withdrawn || !offered {
+		s.withdrawn = !offered
+		s.tellSmall(s.meant)
+	}
+}
+
 func (s *screen) tellSmall(state playout.State) {
+	s.meant = state
+	// The last second on the screen may be a small one, after which only the full picture can tell that nothing is missed.
+	if s.withdrawn && state == playout.Behind && (s.fullState == playout.Ended || s.fullState == playout.SourceIdle) {
+		state = s.fullState
+	}
 	if s.fullShows() && state != playout.Live { // the small picture's trouble is no longer the viewer's
-		state = Unused
+		state, s.meant = Unused, Unused
 	}
 	if state != s.told {
 		s.told = state
@@ -199,7 +214,7 @@ func (s *screen) noteFull(c played) {
 		if first || chunk.Follows(s.lastSmall.Seq, c.Seq) {
 			s.retireSmall()
 		}
-		s.tellSmall(s.told)
+		s.tellSmall(s.meant)
 	}
 }
 

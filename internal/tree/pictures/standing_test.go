@@ -178,3 +178,16 @@ func TestAnOriginThatIsStoppedJustAfterTheEndStillSendsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestASaverHearsOfAPauseAndAnEndOnceThereIsNoSmallPicture(t *testing.T) {
+	h := newSaver(t)
+	h.sourceSilent = true
+	h.restartOrigin(func(cfg *tree.OriginConfig) { cfg.SmallRate = 0 })
+	h.run(30)
+	h.expectState(playout.SourceIdle)
+	h.end()
+	h.origin.Full.SetEnded(h.now, false)
+	h.sourceSilent = false
+	h.run(10)
+	h.expect(chunk.Full, "")
+}
