@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -256,8 +255,14 @@ func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, needsLas
 			text, _, _ := g.playlist(v.former, r)
 			return text
 		}
-		if v.lingers() && v.former.last() == last && !wait.For(ctx, pacedLag-time.Since(v.former.added)) {
-			return nil
+		if v.lingers() && v.former.last() == last {
+			select {
+			case <-v.replaced:
+			case <-time.After(pacedLag - time.Since(v.former.added)):
+			case <-ctx.Done():
+				return nil
+			}
+			continue
 		}
 		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {
 			if needsLast || v.former == nil || v.former.last() != last {

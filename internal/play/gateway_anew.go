@@ -34,8 +34,10 @@ func (v *gatewayView) last() *gatewayFile { return v.files[len(v.files)-1] }
 func (v *gatewayView) lingers() bool { return v.former != nil && time.Since(v.former.added) < pacedLag }
 
 // beginAnew comes just before a file that cannot follow the last in one playlist.
+// The playlist that ends takes the place of any that still lingers, or those players would never see it.
 func (v *gatewayView) beginAnew(ctx context.Context) {
-	if v.awaitPlayers(ctx) && !v.lingers() {
+	hasPlayers := v.awaitPlayers(ctx)
+	if v.former = nil; hasPlayers {
 		former := *v
 		former.former, former.linger = nil, true
 		v.former = &former
@@ -61,16 +63,28 @@ func (v *gatewayView) noteFetch(r *http.Request, name string) {
 	}
 }
 
-// awaitPlayers returns once the view's playlist may be replaced, and reports whether it has players. Each player reloads it within the target duration.
+// awaitPlayers returns once the view's playlists may be replaced, and reports whether it has players. Each player reloads within the target duration.
 // One that is late, or a cache, may take until holdBack to fetch the last segment.
 func (v *gatewayView) awaitPlayers(ctx context.Context) bool {
-	files, _ := v.run()
-	files = files[max(0, len(files)-playlistLength):]
-	if !slices.ContainsFunc(files, func(f *gatewayFile) bool { return f.fetched.Load() }) {
+	recent := playlistLength
+	if v.former != nil { // some players have been kept from the newest
+		recent += min(v.unbroken, playlistLength)
+	}
+	if !anyFetched(v.files, recent) {
 		return false
 	}
 	wait.For(ctx, liveTarget-time.Since(v.added))
-	for !files[len(files)-1].fetched.Load() && time.Since(v.added) < holdBack && wait.For(ctx, lookForPlayersEvery) {
+	for (v.isBeingFetched() || v.lingers() && v.former.isBeingFetched()) && time.Since(v.added) < holdBack && wait.For(ctx, lookForPlayersEvery) {
 	}
 	return true
+}
+
+// isBeingFetched reports whether the playlist has players, none of whom has come to its end.
+func (v *gatewayView) isBeingFetched() bool {
+	return anyFetched(v.files, min(v.unbroken, playlistLength)) && !v.last().fetched.Load()
+}
+
+// anyFetched looks at so many of the newest files.
+func anyFetched(files []*gatewayFile, newest int) bool {
+	return slices.ContainsFunc(files[max(0, len(files)-newest):], func(f *gatewayFile) bool { return f.fetched.Load() })
 }

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -123,4 +124,29 @@ func TestAnFFmpegThatReadsAtPlayingSpeedGetsTheOldPlaylistsEnd(t *testing.T) {
 			t.Errorf("when it has all, it gets\n%s", list)
 		}
 	})
+}
+
+// An encoder that is over its rate makes a gap every few seconds.
+func TestFFmpegBehindACacheIsShownEveryPlaylistBetweenCloseGaps(t *testing.T) {
+	data := second(t, 1, true)
+	for _, period := range []uint64{2, 3, 4, 5, 6} {
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			sent, fetched := 0, map[string]bool{}
+			for seq := uint64(1); seq < 60; seq++ {
+				if seq < 50 && (seq < 10 || seq%period != 0) {
+					h.Chunk(chunkOf(seq, data))
+					sent++
+				}
+				time.Sleep(time.Second)
+				for _, line := range strings.Fields(asFFmpeg(g, "/live.m3u8", true).Body.String()) {
+					if strings.HasSuffix(line, ".m4s") && !fetched[line] {
+						fetched[line] = asFFmpeg(g, "/"+line, true).Code == http.StatusOK
+					}
+				}
+			}
+			if len(fetched) != sent {
+				t.Errorf("with a gap every %d s, it was shown %d of %d segments", period, len(fetched), sent)
+			}
+		})
+	}
 }
