@@ -72,3 +72,15 @@ Strangers still lose something. To end that, a joiner would have to try the full
   Its answers are bounded, so somewhere above a few hundred buildings they would form slowly. That was not run.
 - A neighbour that lies in its hellos can keep a screen dark for up to a minute, and on the small picture for much longer. The simulator's liars lie only on lanes.
 - The simulator's LAN has no loss and 1 Gbps. A Wi-Fi that is itself too slow has not been modelled.
+
+## A neighbour that lies about the building's size
+
+A screen that has the small picture from its head tries outside about once in 5 minutes times the number of screens, so that the whole building makes one try in 5 minutes. A changed head can claim any number.
+
+| Build | Dark seconds among 100 screens on 1.2 Mbps | Among 250 |
+| --- | --- | --- |
+| The wait is at most 10 minutes | None, but the head's own tries began each wait again. A liar could do the same. | Not run |
+| Each screen tries after 3 to 10 minutes on the small picture, however they add up | None | 29%, and 96% in the worst 10 s |
+
+Each figure is from one simulated run. The second build also had [the fault by which tries made new heads](bugs/weak-heads-tries-hide-the-line.md), which alone gave 8.6% in that run. Neither was kept.
+A liar and an honest head of a large building on a slow line send a screen the same messages, so any wait that is short for the first fills the line of the second. The directory's count is no check, since a neighbour can list screens there too.

@@ -27,6 +27,9 @@ HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-l
 | As exported, with a second description of the sound | Stops at the change |
 | With the format stated in each frame | Stops with "Unsupported midstream configuration change" |
 | After `ffmpeg -i show.mp4 -c:v copy -ar 48000 out.mp4` | Plays to the end |
+| With a second track of sound that begins at the change | Plays on in silence. mpv, which is right today, also lost the second track. |
+| With LATM, which states the format in the stream | ffmpeg cannot put it into MP4. In Matroska there is no sound at all. |
+| Copied into Matroska | Does not start |
 
 So only encoding the sound again helps. `export` would then need ffmpeg, and would no longer give the archived sound.
 
@@ -37,9 +40,12 @@ So only encoding the sound again helps. `export` would then need ffmpeg, and wou
 | As exported | 8 and 15 of 54 |
 | Packed again by ffmpeg | 7 and 14 |
 | With the last slow picture shortened to 1/30 s | 17 and 17 |
+| In Matroska, in fragments, or with a tone in place of silence | 9 to 14, in six runs |
+| Encoded again with the same times, as VP9 or as H.264 with more keyframes | 6 to 14, in eight runs |
+| The same with only keyframes | 0, 0, 13 and 13 |
 | Encoded again at 30 pictures a second | 0 and 0 |
 
-The packing is not at fault. Only adding pictures helped, and an export must have exactly the archived ones.
+Neither the packing nor the codec is at fault, so Chromium drops them for their times alone. Only adding pictures helped, and an export must have exactly the archived ones.
 
 ## A gateway's target duration with long exposures
 

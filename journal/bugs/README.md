@@ -15,6 +15,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add latest/../flats` published another folder](add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
 - [A page that was cut off kept "Glasses off" over its gateway's picture](announcement-over-gateway.md)
+- [ffmpeg 6 quit at a takeover if another player used the same gateway](another-player-ends-ffmpeg-6.md)
+- [ffmpeg lost good seconds between gaps that came close together](close-gaps-hide-playlists.md)
 - [A mirror kept a withdrawn file whose correction was named in another case](correction-in-another-case.md)
 - [`authorise` made a restored copy pass for the original](authorise-hides-a-copy.md)
 - [`add` published a stream key in an xz file that was cut short](add-clears-a-cut-block.md)
@@ -41,6 +43,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under heavy faults, viewers got a part of a second twice](part-of-a-second-twice.md)
 - [What a restored origin showed before it heard of the end stayed in the export](restored-origin-named-nothing.md)
 - [Delivering one of a sender's cards settled the debt of both](one-card-settled-two.md)
+- [Screens that had failed to reach each other never tried again](screens-never-try-again.md)
 - [A sender said that nothing was owed while sound or pictures were only on its disk](sender-exited-0-with-leftovers.md)
 - [A cut or a break held again when a clock that was set back reached its date](dates-that-come-again.md)
 - [Late seconds were dropped or misplaced after an origin restarted with a slower clock](late-seconds-on-a-slow-clock.md)
@@ -79,6 +82,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An `add` that had failed said that it owed nothing](failed-add-owes-nothing.md)
 - [After a reboot, `close` said nothing for a minute](close-waits-for-nothing.md)
 - [`export --from` began too late while another telescope stood in](span-began-at-a-displaced-second.md)
+- [A peer could have a viewer send handshakes into its own IPv6 network](steered-into-own-ipv6-network.md)
+- [Viewers said "behind" for good if the origin was stopped just after the end](stop-just-after-the-end.md)
 - [`export`, `verify` and wget refused three things that were right](three-false-refusals-of-clients.md)
 - [Mirrors of two editions made a peer fetch their lists again and again](two-editions-refetch.md)
 - [Two runs of `get` gave an unfinished file its name](two-gets-share-a-part.md)
@@ -90,6 +95,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)
 - [`verify` passed a copy of an edition whose list was damaged](verify-passes-damaged-edition-list.md)
+- [A weak head's own tries kept its heir from testing the line](weak-heads-tries-hide-the-line.md)
+- [A small picture that had been switched off kept its last state](withdrawn-small-picture-keeps-its-state.md)
 - [A sender's word from before a reopening settled its debt](word-from-before-a-reopening.md)
 - [An origin that had lost its disk closed the archive under a sender](lost-disk-forgets-debts.md)
 - [A sender with nothing left exited before it had said so](rerun-settles-no-debt.md)

@@ -9,7 +9,8 @@
 **Fix.** A viewer or a gateway notes which ffmpeg or mpv has fetched each segment. One that has the last gets its next playlist only when there is a new segment, and blank lines meanwhile. One that has more to fetch is answered at once.
 
 **What stays.** A cache answers a reload without asking the gateway, so only the playlist's text could slow the player. Its target duration would have to grow before the second reload, which is within 2 s of the last segment. Every ffmpeg and mpv would then stand still for that long at each late chunk.
-If the cache passed those requests on, each player would hold one of the gateway's 1,024 connections. So behind a cache ffmpeg 6 still needs `-max_reload 1000`.
+So the nginx recipe passes ffmpeg 6's reloads on, for at most 200 players, since each holds one of the gateway's 1,024 connections. With it, ffmpeg 6.1 outlasted a restart of the encoder or of the origin, a takeover, and a gateway that was killed or frozen in mid-show (8 of 8 runs).
+It quit when its gateway failed while the encoder was away (3 of 3), because an answer that has begun cannot come from the other gateway. There, and behind a CDN, it still needs `-max_reload 1000`.
 
 **Test.** TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway, and TestAnImpatientFFmpegOutlastsARestartOfTheEncoder with ffmpeg. TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache is expected to fail.
 

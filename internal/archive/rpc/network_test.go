@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"testing"
 
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 )
 
 // insideDNS is a socket in a building where every name leads to a private address.
@@ -75,4 +77,14 @@ func TestACallThatRanOutOfTimeIsNoAnswerOfTheOrigin(t *testing.T) {
 			t.Errorf("after a call that gave %v, it knows the origin: %v", failure, n.KnowsOrigin())
 		}
 	}
+}
+
+// A Network knows nothing of the computer's own addresses, so any /64 may be its home.
+func TestNoKeeperCanSteerAFetcherIntoItsOwnIPv6Network(t *testing.T) {
+	n := NewNetwork(invite.Link{Origins: []invite.Address{{Host: "eclipse.example.org", Port: 7400}}})
+	var seen error
+	if printer := netip.MustParseAddrPort("[2001:db8:1:1::2]:631"); n.Allowed(printer) {
+		seen = fmt.Errorf("on any keeper's word it may dial %v", printer)
+	}
+	knownbug.Open(t, "A keeper can have those who use the archive send a few handshakes to any public IPv6 address, also one on their own network.", seen)
 }
