@@ -217,9 +217,9 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	}
 	seen := v.seenBy(r)
 	if last := seen.last(); seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) {
-		// One reload in vain may save a player's last segments. A second could end it, or another that looks like it.
-		if again := last.fetchers.reloadsAgain(r); again || seen.allHaveLast(r) {
-			needsLast := !again && last.fetchers.mayNotHaveBegun(r)
+		// The old playlist may save the last segments of a player that is behind. One that a wrong guess about that would end never gets it.
+		if impatient := mayBeImpatient(r); impatient || seen.allHaveLast(r) {
+			needsLast := !impatient && last.fetchers.mayNotHaveBegun(r)
 			holdPlayer(w, r, func(ctx context.Context) []byte { return g.playlistAfter(ctx, last, needsLast, r) })
 			return
 		}
@@ -265,10 +265,7 @@ func (g *Gateway) playlistAfter(ctx context.Context, last *gatewayFile, needsLas
 			continue
 		}
 		if v.files[len(v.files)-1] != last || v.state == playout.Ended || g.refusal(v) != "" {
-			if needsLast || v.former == nil || v.former.last() != last {
-				v = v.seenBy(r)
-			}
-			text, _, _ := g.playlist(v, r)
+			text, _, _ := g.playlist(v.seenBy(r), r)
 			return text
 		}
 		select {

@@ -18,12 +18,12 @@ const (
 )
 
 // seenBy returns the view that a player gets. For ffmpeg and mpv, which a cache keeps together, the old playlist stays for pacedLag.
-// For one that asks directly, and lacks its end, it stays up to twice as long.
+// For a patient one that asks directly, and lacks its end, it stays up to twice as long.
 func (v *gatewayView) seenBy(r *http.Request) *gatewayView {
 	if v.former == nil || !usesFFmpeg(r.UserAgent()) {
 		return v
 	}
-	if v.lingers() || isDirect(r) && time.Since(v.former.added) < 2*pacedLag && (!v.former.allHaveLast(r) || v.former.last().fetchers.mayNotHaveBegun(r)) {
+	if v.lingers() || isDirect(r) && !mayBeImpatient(r) && time.Since(v.former.added) < 2*pacedLag && (!v.former.allHaveLast(r) || v.former.last().fetchers.mayNotHaveBegun(r)) {
 		return v.former
 	}
 	return v

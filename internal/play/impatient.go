@@ -25,8 +25,6 @@ const (
 type fetchers struct {
 	mu      sync.Mutex
 	players map[uint64]fetches // several on one host can look alike
-	// reloaded has the connections on which a playlist was asked for while this segment was its last, and overdue.
-	reloaded map[string]bool
 }
 
 type fetches struct {
@@ -59,21 +57,9 @@ func (f *fetchers) mayNotHaveBegun(r *http.Request) bool {
 	return time.Since(f.players[playerOf(r)].latest) < liveTarget
 }
 
-// reloadsAgain notes a reload by ffmpeg 6, and reports whether its connection has made one before. Only that tells players that look alike apart.
-func (f *fetchers) reloadsAgain(r *http.Request) bool {
-	if !strings.HasPrefix(r.UserAgent(), "Lavf/60.") {
-		return false
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	again := f.reloaded[r.RemoteAddr]
-	if f.reloaded == nil {
-		f.reloaded = map[string]bool{}
-	}
-	if len(f.reloaded) < maxStreams {
-		f.reloaded[r.RemoteAddr] = true
-	}
-	return again
+// mayBeImpatient reports whether a player is ffmpeg 6, or mpv, which does not say what it is built on.
+func mayBeImpatient(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "Lavf/60.") || strings.Contains(r.UserAgent(), "mpv")
 }
 
 // isDirect reports whether a request of such a player has come through no cache, which would take its Range away.

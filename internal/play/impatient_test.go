@@ -112,8 +112,29 @@ func TestAnotherPlayerDoesNotMakeFFmpeg6QuitAtATakeover(t *testing.T) {
 			for time.Sleep(overdue); strings.Contains(asFFmpeg(g, "/live.m3u8", false).Body.String(), old[0].name); time.Sleep(liveTarget / 2) {
 				inVain++
 			}
-			if inVain > 1 {
+			if inVain > 0 {
 				t.Errorf("beside %s, %d reloads had nothing new", paced.userAgent, inVain)
+			}
+		})
+	}
+}
+
+func TestAPlayerThatHasLeftDoesNotMakeOneLikeItQuit(t *testing.T) {
+	data := second(t, 1, true)
+	for _, player := range []ffmpegPlayer{ffmpeg6, {"libmpv", 1}} {
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			for seq := range uint64(playlistLength) {
+				h.Chunk(chunkOf(1+seq, data))
+			}
+			synctest.Wait()
+			old := g.current.Load().files
+			for _, f := range append(old[:1:1], old...) { // the other took a still picture
+				player.ask(g, "/live/"+f.name, false)
+			}
+			time.AfterFunc(4*time.Second, func() { h.Chunk(chunkOf(1+playlistLength, data)) })
+			time.Sleep(overdue)
+			if list := player.ask(g, "/live.m3u8", false).Body.String(); strings.HasSuffix(strings.TrimSpace(list), old[len(old)-1].name) {
+				t.Errorf("a reload by %s has nothing new", player.userAgent)
 			}
 		})
 	}

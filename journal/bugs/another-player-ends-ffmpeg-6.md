@@ -2,12 +2,14 @@
 
 **Found by** an outside test of the clients. An earlier fix had caused it.
 
-**How it showed.** One ffmpeg recorded, and another read at playing speed. At a takeover the first exited with 0.
+**How it showed.** One ffmpeg recorded, and another read at playing speed. At a takeover the first exited with 0. It did so at a restart of the encoder too, if the same ffmpeg had just taken a still picture.
 
-**Cause.** The gateway keeps the old playlist for a player that has only just asked for its last segment. It kept one such time for all players, so the recorder got the old playlist twice. Two players that look alike did the same to each other.
+**Cause.** The gateway keeps the old playlist for a player that has only just asked for its last segment. It kept one such time for all players, so the recorder got the old playlist twice. It also counts the fetches of players that look alike, to guess whether one is behind, and one that had left seemed so for good.
 
-**Fix.** That time is kept for each player. A connection of ffmpeg 6 also gets only one reload with nothing new, and then waits for the new playlist.
+**Fix.** That time is kept for each player. For ffmpeg 6 and mpv nothing is guessed: once any like it has the last segment, a reload waits for a new one.
 
-**Test.** TestAnotherPlayerDoesNotMakeFFmpeg6QuitAtATakeover.
+**A wrong turn.** Allowing each connection one reload with nothing new was one too many after a short last segment.
 
-**Cost.** Of two copies of ffmpeg 6 at one address, the slower can lose the old playlist's last seconds.
+**Tests.** TestAnotherPlayerDoesNotMakeFFmpeg6QuitAtATakeover and TestAPlayerThatHasLeftDoesNotMakeOneLikeItQuit.
+
+**Cost.** At a takeover, ffmpeg 6 with `-re` can lose the old playlist's last second, and its last few if another copy at its address is ahead of it.
