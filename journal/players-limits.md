@@ -51,6 +51,7 @@ Neither the packing nor the codec is at fault, so Chromium drops them for their 
 
 HLS demands that the target never changes, that no segment is longer, and that a new segment comes within 1.5 targets. A camera may turn to exposures of 25 s at any time, and nothing then comes for 25 s.
 So even if exposures were split, only a target of 17 s or more would keep all three rules. Players start three targets from the end, so all would be 51 s behind in every show.
+A build with a fixed target of 25 s bore that out. Of a minute of an ordinary show behind nginx, mpv showed 26 and 27 s, where it shows 60. VLC showed 11 s and was 38 s behind, where it is 6 s behind.
 Only segments that the gateway makes up could avoid that, and gateways could not agree on those.
 
 ## The page's first download
@@ -72,3 +73,12 @@ A build let a viewer that had just left go first, and use the reserve, like one 
 In a larger tree, a crowd that returned from one marker would use up the reserve that viewers need when a relay fails. That build was not kept.
 
 What is left to try is for each parent to keep a departed page's slot for some seconds, and for the page to keep its key and its parent's address. That needs a new message. It would cover a reload, but not a visit to the replay, which has no bound.
+
+## Leads that gave no wrong answer
+
+| Lead | What was found |
+| --- | --- |
+| A takeover leaves a second out of the small playlist, with no discontinuity | It did in 4 of 4 runs. The loss is a known issue. Both variants must count their breaks alike, so the playlist only begins anew there, as after [a gateway's own gap](bugs/gateways-own-gap-delays-vlc.md). No player was run on it. |
+| With B-frames, a slow camera's small picture repeats some pictures | It repeated 2 of 8 at one picture a second, and 4 of 40 at five. Each that was left out came in a later chunk, so waiting would delay every small chunk by a second or more. The manual now says so. |
+| "Save data" says "behind" if it is pressed while the source is away | It said `source-idle`, in the package's model. |
+| A page that saves data keeps its first origin's clock | By reading, it now has the clock of whichever picture was set last. |
