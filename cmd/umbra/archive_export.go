@@ -42,6 +42,7 @@ func newArchiveExport() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			flags.namesDoubts = true
 			flags.telescope = catalogue.Stream // all of it, since the chunks beside the span show what is missing at its ends
 			return flags.run(cmd, args, func(p *picked) error {
 				numbers := numbering{clocks: chain.ClocksOf(p.items)}

@@ -27,6 +27,7 @@ type pickFlags struct {
 	listsOnly                             bool // the command fetches nothing
 	stream                                bool
 	needsNewest                           bool // the command fails for a name whose newest version is unknown
+	namesDoubts                           bool // the command itself names the chunks that may be from off air
 	keepSigned                            bool // the command needs the entries as they were signed
 }
 
@@ -155,6 +156,9 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		p.items, p.withdrawn, p.records = append(p.items, found.Items...), append(p.withdrawn, found.Withdrawn...), found.Records
 		p.doubts, p.unsureDates = found.Doubts, found.UnsureDates
 		p.reportUnsureDates(filter.From, filter.To)
+		if caveat := p.doubts.Caveat(filter); caveat != "" && !f.namesDoubts {
+			f.note(cmd, caveat)
+		}
 		coverage := found.Coverage
 		if i > 0 {
 			coverage = coverage.Within(p.coverage)

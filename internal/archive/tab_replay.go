@@ -65,6 +65,7 @@ type tabReplay struct {
 // ownShow is the chunks in a keeper's own catalogue, in order, with what that catalogue is complete for.
 type ownShow struct {
 	chunks []catalogue.Item
+	doubts client.Doubts
 	state  rpc.SyncState
 	heads  catalogue.Heads
 }
@@ -186,7 +187,8 @@ func someOf(addrs []netip.AddrPort) []byte {
 func (r *tabReplay) show(ctx context.Context, node *membership.Node, life time.Duration) (ownShow, error) {
 	return r.shown.get(life, func() (s ownShow, err error) {
 		s.state, s.heads = node.Freshness.SyncState(nil), node.Catalogue.Heads() // first, so that the chunks include all that these claim
-		s.chunks, err = client.List(ctx, node, catalogue.Filter{Telescope: catalogue.Stream})
+		found, err := client.Select(ctx, node, catalogue.Filter{Telescope: catalogue.Stream}, nil)
+		s.chunks, s.doubts = found.Items, found.Doubts
 		return s, err
 	})
 }
@@ -200,9 +202,13 @@ func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *mem
 		}
 		checked := r.availability.check(ctx, archive, s.chunks)
 		rows := make([]archived.Row, len(s.chunks))
+		inDoubt := map[string]bool{}
+		for _, it := range s.doubts.Kept {
+			inDoubt[it.Name] = true
+		}
 		for i, it := range s.chunks {
 			available, known := checked.Of(it)
-			rows[i] = archived.Row{At: it.Place(), Available: available || !known, Break: it.Facts.Start == catalogue.Break}
+			rows[i] = archived.Row{At: it.Place(), Available: available || !known, Break: it.Facts.Start == catalogue.Break, MaybeOffAir: inDoubt[it.Name]}
 		}
 		list := archived.List{Informed: s.state.Informed, Heads: s.heads, Checkpoints: s.state.Checkpoints}
 		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, s.chunks[i]) })

@@ -173,6 +173,10 @@ func TestAFlippedBitInAHeaderCostsOnlyItsSecond(t *testing.T) {
 			if err != nil || pictures < 90 {
 				t.Fatalf("with bit %d of the header at %d flipped, %d of 120 pictures came: %v", bit, header, pictures, err)
 			}
+			// A damaged start code hides one picture, as if the camera had dropped it.
+			if header != headers[0] && pictures != 119 && (pictures < 120) != (r.Lost() > 0) {
+				t.Errorf("with bit %d of a later header flipped, %d of 120 pictures came, and %v counts as lost", bit, pictures, r.Lost())
+			}
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (s *session) refuse(slice elementary.Slice, why error) error {
 	if r, ok := errors.AsType[*Refusal](why); ok && s.init == nil {
 		s.in.health.RaiseFor(r.warning(), eventShownFor) // the first good keyframe clears it
 	} else {
-		s.skip(errors.New("a keyframe's header cannot be used"))
+		s.skipDamaged(errors.New("a keyframe's header cannot be used"))
 	}
 	return nil
 }

@@ -70,7 +70,7 @@ type session struct {
 	refused        refusedHeaders
 	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
 	picturesMayBeLost bool
-	// lostPackets says that some have been lost since the last picture was taken in.
+	// lostPackets says that some have been lost or damaged since the last picture was taken in.
 	lostPackets bool
 	lastKey     keyframeArrival
 	// firstStamp returns what the container has taken off the timestamps. With it, they go on across an encoder's connections.
@@ -153,7 +153,7 @@ func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) {
 		case errors.Is(err, elementary.ErrNoParameterSet) && s.init == nil: // the stream was joined in the middle
 			s.awaitKeyframe()
 		case err != nil:
-			s.skip(err)
+			s.skipDamaged(err)
 		default:
 			s.takeFrames(s.fields.add(codedPicture{stamp, units, slice}))
 		}
@@ -201,6 +201,12 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 
 // skip tells the operator of a picture that was left out. The next may be whole.
 func (s *session) skip(why error) { s.in.health.RaiseFor(pictureSkipped(why), eventShownFor) }
+
+// skipDamaged is skip for a picture that has come and cannot be used. The time until the next good one counts as lost.
+func (s *session) skipDamaged(why error) {
+	s.skip(why)
+	s.lostPackets = true
+}
 
 // isExposure reports whether the time from the last picture to dts, however long, is the camera's
 // and not a jump of its clock: the camera has been this slow before, or its sound went on, or it is new and took that long.

@@ -47,6 +47,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender said that nothing was owed while sound or pictures were only on its disk](sender-exited-0-with-leftovers.md)
 - [A cut or a break held again when a clock that was set back reached its date](dates-that-come-again.md)
 - [Late seconds were dropped or misplaced after an origin restarted with a slower clock](late-seconds-on-a-slow-clock.md)
+- [Readers differed about what was on air](readers-differed-about-off-air.md)
+- [Damaged pictures were left out and not counted](damaged-pictures-not-counted.md)
 - [The replay left out a second that 17 viewers had played](run-that-begins-unseen.md)
 - [A second reopening took on-air seconds out of the replay](second-reopening-lengthens-break.md)
 - [A sender said nothing of a card that it could not read, or that hung](sender-hid-a-card-that-it-could-not-read.md)

@@ -145,7 +145,7 @@ func (s *sender) verdict(held spool.Status) error {
 		all = append(all, fmt.Errorf("%v was lost here, because the disk was full or faulty; the archive has only what had reached an origin", held.Lost))
 	}
 	if s.unrecorded > 0 {
-		all = append(all, fmt.Errorf("at least %.1f s of the encoder's video was never recorded: its packets were lost, or it was ahead of real time at the stop", s.unrecorded.Seconds()))
+		all = append(all, fmt.Errorf("at least %.1f s of the encoder's video was never recorded: its packets were lost or damaged, or it was ahead of real time at the stop", s.unrecorded.Seconds()))
 	}
 	if held.Unconfirmed > 0 {
 		all = append(all, fmt.Errorf("%d s of video is not wanted by one origin, but the other may have had it on air: run 'umbra send' again once the two have met, "+

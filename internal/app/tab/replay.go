@@ -91,7 +91,7 @@ func (r *replayer) postShow() {
 	}
 	for _, row := range r.survey.Show(read) {
 		if row.Available {
-			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen, row.At.CaughtUp)
+			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen, row.At.CaughtUp, row.MaybeOffAir)
 		} else {
 			unavailable++
 		}

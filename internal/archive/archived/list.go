@@ -16,7 +16,7 @@ import (
 const maxRows = 1 << 18
 
 // A row's bits.
-const keyframeBit, availableBit, unseenBit, breakBit = 1, 2, 4, 8
+const keyframeBit, availableBit, unseenBit, breakBit, doubtBit = 1, 2, 4, 8, 16
 
 // rowTail is the size of a row's bits and media.Pictures.
 const rowTail = 1 + 4 + 2 + 1
@@ -46,6 +46,8 @@ type Row struct {
 	At        Place
 	Available bool // some keeper that has it answers
 	Break     bool // it does not continue the chunk before, so the time between them is not played
+	// MaybeOffAir is as in chain.MaybeOffAir.
+	MaybeOffAir bool
 }
 
 // Place implements Placed.
@@ -91,6 +93,9 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 			if rows[i].Break {
 				bits |= breakBit
 			}
+			if rows[i].MaybeOffAir {
+				bits |= doubtBit
+			}
 			if rows[i].Available {
 				bits |= availableBit
 			}
@@ -120,7 +125,7 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 		bits := packed[n]
 		at.Keyframe, at.Unseen, at.Print = bits&keyframeBit != 0, bits&unseenBit != 0, binary.BigEndian.Uint32(packed[n+1:])
 		at.Opening, at.Count = binary.BigEndian.Uint16(packed[n+5:]), packed[n+7]
-		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0}), packed[n+rowTail:]
+		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0, bits&doubtBit != 0}), packed[n+rowTail:]
 		at.Link = last.Link // a run's record only grows
 	}
 	if !at.Follows(last) {
@@ -178,7 +183,7 @@ func byName(a, b Row) int {
 }
 
 // Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time and print, is unseen or a break if most say so,
-// and is a keyframe or available if any says so.
+// and is a keyframe, available or in doubt if any says so.
 func (s *Survey) Show(read chain.Reader) []Row {
 	var all, joined []Row
 	for _, rows := range s.rows {
@@ -193,6 +198,7 @@ func (s *Survey) Show(read chain.Reader) []Row {
 		row, unseen, broke := all[count/2], 0, 0
 		for _, other := range all[:count] {
 			row.At.Keyframe, row.Available = row.At.Keyframe || other.At.Keyframe, row.Available || other.Available
+			row.MaybeOffAir = row.MaybeOffAir || other.MaybeOffAir
 			if other.At.Unseen {
 				unseen++
 			}

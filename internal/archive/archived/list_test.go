@@ -60,6 +60,7 @@ func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	lies := rowsOf(7, 1, 2, 3, 4)
 	whole[2].Break, lies[0].Break = true, true
 	whole[1].At.CaughtUp, whole[3].At.CaughtUp, whole[5].At.CaughtUp = true, true, true // no list has that, and the reader finds it
+	whole[1].MaybeOffAir = true
 	lies[1].At.Time += 500e6
 	lies[2].At.Keyframe, lies[2].Available = false, false
 	lies[0].At.Unseen, lies[3].At.Unseen, lies[3].At.Print = true, false, 77

@@ -11,12 +11,13 @@ import (
 )
 
 // A chunk may carry a correction for the dates of all that its origin's clock has dated. Keepers search by the signed
-// dates, so a search for a span of the show reads all of it, and picks the span itself.
+// dates, so a search for a span of the show reads all of it, and picks the span itself. So does one by a part of the name, since
+// other chunks also say how the clocks compare, and so whether a chunk was on air.
 
 // wholeShow returns the filter for all the chunks that may fall into a filter's span. It reports false if none can.
 func wholeShow(f catalogue.Filter) (_ catalogue.Filter, needed bool) {
 	needed = !f.NoStream && (f.Telescope == "" || f.Telescope == catalogue.Stream)
-	f.Telescope, f.From, f.To = catalogue.Stream, 0, 0
+	f.Telescope, f.Name, f.From, f.To = catalogue.Stream, "", 0, 0
 	return f, needed
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +18,22 @@ type Doubts struct{ Kept, LeftOut []catalogue.Item }
 // Notes names them.
 func (d Doubts) Notes() []chain.Note {
 	return append(chain.NotesOn(chain.MaybeOffAir, d.Kept), chain.NotesOn(chain.MaybeOnAir, d.LeftOut)...)
+}
+
+// Caveat tells the user of those that a filter picks, or is empty if it picks none.
+func (d Doubts) Caveat(filter catalogue.Filter) string {
+	matcher, err := filter.Matcher()
+	if err != nil {
+		return ""
+	}
+	count := func(items []catalogue.Item) int {
+		return len(slices.DeleteFunc(slices.Clone(items), func(it catalogue.Item) bool { return !matcher.Matches(it) }))
+	}
+	kept, leftOut := count(d.Kept), count(d.LeftOut)
+	if kept+leftOut == 0 {
+		return ""
+	}
+	return fmt.Sprintf("For some chunks, nobody knows whether the show was on air. By their dates, %d of them are included and %d are left out. 'umbra archive export' names them.", kept, leftOut)
 }
 
 // A looseEnd is a stretch that may have no sure place among one origin's chunks.

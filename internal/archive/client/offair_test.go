@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -281,6 +282,28 @@ func TestListsKeepWhatAnotherClockDatesIntoABreakThatWasOver(t *testing.T) {
 		got, err := selectOffAir(t, signedEntries{e}, over, catalogue.Filter{From: int64(showSecond(20))})
 		if err != nil || len(got.Items) != 1 || got.Doubts.Notes() != nil {
 			t.Errorf("%s, it lists %d chunks with the notes %v (%v)", name, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
+// Only a later chunk says that the clock of chunk 20 was an hour behind the one that dated the end.
+func TestAListByNameJudgesAChunkAsTheWholeShowDoes(t *testing.T) {
+	set := decision.Set{}.WithEndOn(9, showSecond(3610), true).WithEndOn(9, showSecond(3630), false)
+	offAir, later := chunkDeposit(8, 20, 20), chunkDeposit(8, 40, 40)
+	offAir.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{}.Link()}
+	later.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{Met: []chain.Meeting{{Run: 9, Ahead: time.Hour}}, KnownEnd: showSecond(3630)}.Link()}
+	for _, filter := range []catalogue.Filter{{}, {Name: "20-"}, {Name: "20-", From: 1}} {
+		if got, err := listOffAir(t, signedEntries{offAir, later}, set, filter); err != nil || slices.Contains(got, 20) {
+			t.Errorf("with %+v, it lists %v (%v)", filter, got, err)
+		}
+	}
+}
+
+func TestTheCaveatCountsTheChunksInDoubtThatAFilterPicks(t *testing.T) {
+	d := Doubts{Kept: chunkDeposit(8, 20, 20).Items(), LeftOut: chunkDeposit(8, 30, 30).Items()}
+	for from, want := range map[uint64]string{10: "1 of them are included and 1 are", 25: "0 of them are included and 1 are", 35: ""} {
+		if got := d.Caveat(catalogue.Filter{From: int64(showSecond(from))}); !strings.Contains(got, want) || (got == "") != (want == "") {
+			t.Errorf("from second %d on, it says %q", from, got)
 		}
 	}
 }

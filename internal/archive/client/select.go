@@ -43,9 +43,11 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	}
 	filter.Records = true
 	s.Coverage, err = index.Search(ctx, filter, collect)
-	if filter.From != 0 || filter.To != 0 {
-		// Other versions of these names may lie outside the span, and one may have corrected a file's time.
-		more := otherVersions(filter, all)
+	if inSpan := filter.From != 0 || filter.To != 0; inSpan || filter.Name != "" && slices.ContainsFunc(all, catalogue.Item.IsChunk) {
+		var more []catalogue.Filter
+		if inSpan { // other versions of these names may lie outside the span, and one may have corrected a file's time
+			more = otherVersions(filter, all)
+		}
 		if show, needed := wholeShow(filter); needed {
 			more = append(more, show)
 		}

@@ -25,6 +25,8 @@ const SAME_TIME_S = 0.01;
 
 /** @type {Omit<Warning, "text">} */
 const LEFT_OUT = { code: "left-out", severity: "degraded" };
+/** @type {Omit<Warning, "text">} */
+const AIR_UNKNOWN = { code: "air-unknown", severity: "degraded" };
 /** @type {Warning} */
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
 const AT_THE_END = "This is all that can be fetched now. If more comes, the replay goes on.";
@@ -251,6 +253,8 @@ export class Replay extends Screen {
     const text = `The replay skips ${plural(skipped, "second")}, because no computer that keeps that part answers now.`;
     const { coverage = "", mayBeShort = false } = this.#show ?? {};
     write({ "as-of": `${this.#awaitsMore && !mayBeShort ? AT_THE_END : ""} ${withUtcTimes(coverage)}`.trim() });
-    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...mayBeShort ? [MAY_BE_SHORT] : []]);
+    const unsure = this.#show?.chunks.filter(({ maybeOffAir }) => maybeOffAir).length;
+    const doubt = `For ${plural(unsure ?? 0, "second")} of the recording, nobody knows whether the show was on air. The replay may play too much there, or too little.`;
+    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...unsure ? [{ ...AIR_UNKNOWN, text: doubt }] : [], ...mayBeShort ? [MAY_BE_SHORT] : []]);
   }
 }

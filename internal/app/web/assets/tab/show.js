@@ -18,7 +18,7 @@ const LONGEST_CHUNK_MS = 30000;
 
 /**
  * @typedef {object} Show
- * @property {{name: string, timeMs: number, keyframe: boolean, wasLive: boolean | null, positionS: number}[]} chunks
+ * @property {{name: string, timeMs: number, keyframe: boolean, wasLive: boolean | null, maybeOffAir: boolean, positionS: number}[]} chunks
  * @property {number} lengthS
  * @property {number} unavailable how many chunks were left out, because no keeper that answers has them
  * @property {string} coverage as of when the list is complete, in words; empty while keepers are still being asked
@@ -96,11 +96,11 @@ async function readShow(keepers, node) {
   const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await askForShow(keepers, node);
   let [lastSeq, lastMs, positionS] = [NaN, NaN, -1];
   const chunks = new TextDecoder().decode(bytes).split("\n").slice(0, -1).map((line) => {
-    const [name, time, keyframe, broke, unseen, caughtUp] = line.split(" ");
+    const [name, time, keyframe, broke, unseen, caughtUp, maybeOffAir] = line.split(" ");
     const [seq, timeMs] = [parseInt(name), Number(time)];
     positionS += seq === lastSeq + 1 && broke !== "true" && timeMs > lastMs && timeMs - lastMs <= LONGEST_CHUNK_MS ? (timeMs - lastMs) / 1000 : 1;
     [lastSeq, lastMs] = [seq, timeMs];
-    return { name, timeMs, keyframe: keyframe === "true", wasLive: caughtUp === "true" ? null : unseen !== "true", positionS };
+    return { name, timeMs, keyframe: keyframe === "true", wasLive: caughtUp === "true" ? null : unseen !== "true", maybeOffAir: maybeOffAir === "true", positionS };
   });
   return { chunks, lengthS: positionS + 1, unavailable, coverage, mayBeShort };
 }
