@@ -65,11 +65,18 @@ func TestAKeeperThatMissedTheNewSecretsDoesNotConfirmTheOldOnes(t *testing.T) {
 		_, err := os.Stat(filepath.Join(restored, "archive/adrift"))
 		return origin.hasDecided("title") && err != nil
 	})
-	for range 4 {
-		if time.Sleep(time.Second); origin.takesToken(oldToken) {
-			t.Fatal("the token that was replaced works again")
+	staysHeld := func() {
+		t.Helper()
+		for range 4 {
+			if time.Sleep(time.Second); origin.takesToken(oldToken) {
+				t.Fatal("the token that was replaced works again")
+			}
 		}
 	}
+	staysHeld()
+	origin.stop()
+	origin = origin.startAgain()
+	staysHeld()
 	keepers[0].startAgain()
 	keepers[1].startAgain()
 	expectNewSecrets(t, origin, restored, oldToken)

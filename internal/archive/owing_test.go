@@ -438,22 +438,39 @@ func TestASenderThatASnapshotLacksKeepsTheArchiveOpen(t *testing.T) {
 }
 
 func TestAnOriginThatIsRestoredAsABackupWaitsForWhomItMayHaveForgotten(t *testing.T) {
-	s := newSwarm(t, 3)
-	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
-	s.origin.wipe()
-	s.origin.cfg.Standby = true
-	s.origin.start()
-	s.awaitAdmin(s.origin)
-	s.origin.origin.SetActing(true)
-	s.awaitTakers(3)
-	s.await("close refuses because of those whom it may have forgotten", func() bool {
-		s.vouch()
-		err := s.origin.close(archive.Curation{LastOrigin: true})
-		if err == nil {
-			t.Fatal("the archive was closed")
-		}
-		return strings.Contains(err.Error(), "vouch --delivered")
-	})
+	for name, restore := range map[string]func(*swarm){
+		"from its key": func(s *swarm) {
+			s.origin.wipe()
+			s.origin.cfg.Standby = true
+		},
+		"from a backup's copy": func(s *swarm) {
+			backup := s.addBackup()
+			s.awaitPair(backup)
+			s.awaitReadings(backup)
+			s.origin.stop()
+			s.takeOver(backup)
+			s.origin = backup
+			s.origin.cfg.Dir = s.stopAndCopyOrigin()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+			restore(s)
+			s.origin.start()
+			s.awaitAdmin(s.origin)
+			s.origin.origin.SetActing(true)
+			s.awaitTakers(3)
+			s.await("close refuses because of those whom it may have forgotten", func() bool {
+				s.vouch()
+				err := s.origin.close(archive.Curation{LastOrigin: true})
+				if err == nil {
+					t.Fatal("the archive was closed")
+				}
+				return strings.Contains(err.Error(), "vouch --delivered")
+			})
+		})
+	}
 }
 
 func TestASenderThatOnlyTheBackupsLostDiskKnewKeepsTheArchiveOpen(t *testing.T) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"time"
 
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/disk"
@@ -26,13 +27,13 @@ func (o *Origin) InformedBy() registrar.Informers {
 }
 
 // AwaitLastWord is the registrar's. It also waits for that to open.
-func (o *Origin) AwaitLastWord(ctx context.Context) bool {
+func (o *Origin) AwaitLastWord(ctx context.Context, restored time.Time) bool {
 	for o.registrar.Load() == nil {
 		if !wait.For(ctx, askKeepersEvery) {
 			return false
 		}
 	}
-	return o.registrar.Load().AwaitLastWord(ctx)
+	return o.registrar.Load().AwaitLastWord(ctx, restored)
 }
 
 // HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.

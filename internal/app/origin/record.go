@@ -65,6 +65,9 @@ type recordState struct {
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
 	// SecretsHeld says that nobody has confirmed the token and the stream key since the origin started from a copy.
 	SecretsHeld bool `json:"secrets_held,omitzero"`
+	// HeldSince is when that hold began. KeepersRead says that the archive has since got its history back from the keepers.
+	HeldSince   time.Time `json:"held_since,omitzero"`
+	KeepersRead bool      `json:"keepers_read,omitzero"`
 	// OwnTokens are those that the latest starts printed while the secrets were held.
 	OwnTokens []ownToken `json:"own_tokens,omitzero"`
 	// Segments is about how far the numbering for gateways has got.

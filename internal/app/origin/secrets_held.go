@@ -35,7 +35,7 @@ const (
 // A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
 	on atomic.Bool
-	// vouched says that the archive had stopped waiting for its keepers before this start, so it cannot tell when they have answered.
+	// vouched says that the operator had ended the archive's wait for its keepers before this start, so it cannot tell when they have answered.
 	vouched bool
 	// lastWord says that no keeper which is off can know of a later end or secret.
 	lastWord atomic.Bool
@@ -64,7 +64,7 @@ func (o *origin) holdOldSecrets() {
 	o.Go(o.confirmSecrets)
 	last, copied := o.record.current(), !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path)
 	held := copied || last.SecretsHeld
-	o.hold.vouched = held && !copied
+	o.hold.vouched = held && !copied && !last.KeepersRead
 	o.hold.on.Store(held)
 	o.Health.RaiseIf(held, secretsHeld)
 	// A token of the copy's may have leaked like its other secrets.
@@ -72,7 +72,12 @@ func (o *origin) holdOldSecrets() {
 		o.forgetOwnTokens()
 	}
 	if held {
-		o.record.update(func(s *recordState) { s.SecretsHeld = true })
+		o.record.update(func(s *recordState) {
+			if !s.SecretsHeld || s.HeldSince.IsZero() {
+				s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
+			}
+			s.SecretsHeld, s.KeepersRead = true, s.KeepersRead && !copied
+		})
 		o.makeOwnToken()
 	}
 }
@@ -91,7 +96,7 @@ func (o *origin) releaseSecrets() error {
 	if err := o.keep.KeepSecrets(); err != nil && !o.hold.vouched { // an archive that is vouched for has nothing to record
 		return fmt.Errorf("the secrets are in use, but %w yet, so a restart would hold them again: %w", httpapi.ErrNotSaved, err)
 	}
-	o.record.update(func(s *recordState) { s.SecretsHeld = false })
+	o.record.update(func(s *recordState) { s.SecretsHeld, s.HeldSince, s.KeepersRead = false, time.Time{}, false })
 	o.record.awaitWrite()
 	o.hold.unsaved.Store(false)
 	return nil
@@ -106,7 +111,8 @@ func (o *origin) confirmSecrets(ctx context.Context) error {
 		defer seeking.Wait()
 		held, released := context.WithCancel(ctx)
 		defer released()
-		seeking.Go(func() { o.hold.lastWord.Store(o.keep.AwaitLastWord(held)) })
+		restored := o.record.current().HeldSince
+		seeking.Go(func() { o.hold.lastWord.Store(o.keep.AwaitLastWord(held, restored)) })
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -159,6 +165,9 @@ func (o *origin) tellOfHold() {
 }
 
 func (o *origin) applyAnswers() {
+	if o.hold.on.Load() && !o.hold.vouched && o.keep.InformedBy().Keepers && !o.record.current().KeepersRead {
+		o.record.update(func(s *recordState) { s.KeepersRead = s.SecretsHeld })
+	}
 	informed := o.peersHaveConfirmed()
 	o.director.CatchUp()
 	if informed || o.hold.unsaved.Load() {

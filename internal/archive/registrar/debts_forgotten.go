@@ -69,7 +69,7 @@ func (r *Registrar) weighForgottenDebts(ctx context.Context) (weighed bool) {
 	if !r.mayHaveForgottenDebts() || r.mayHaveOldDisk() || !r.hasLaterCheckpoint() {
 		return false
 	}
-	since := r.earlierRunsEnd()
+	since := r.lastCheckpointBefore(r.Env.Wall())
 	other, _, inTouch := r.other()
 	present, _ := r.View(nil)
 	word := forgottenBy(r.checkpointer.runID())

@@ -89,27 +89,22 @@ func Begin(origin disk.FS) error {
 func (r *Registrar) recoverHistory(ctx context.Context) {
 	read := map[identity.Key]bool{}
 	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
-		r.readSome(ctx, read)
+		unread := r.unreadKeepers(read)
+		unread = task.Sample(r.Env, unread, maxRecovering)
+		failures := r.exchangeWith(ctx, unread)
+		for i, k := range unread {
+			if failures[i] == nil {
+				read[k.Key] = true
+			}
+		}
+		for key := range read {
+			if r.Roster.Record(key) == nil {
+				delete(read, key) // the roster is bounded, and so this map is
+			}
+		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
 		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && r.fewAreUnread(read) {
 			r.concludeRecovery()
-		}
-	}
-}
-
-// readSome reads some of the unread keepers, and notes those that have answered.
-func (r *Registrar) readSome(ctx context.Context, read map[identity.Key]bool) {
-	unread := r.unreadKeepers(read)
-	unread = task.Sample(r.Env, unread, maxRecovering)
-	failures := r.exchangeWith(ctx, unread)
-	for i, k := range unread {
-		if failures[i] == nil {
-			read[k.Key] = true
-		}
-	}
-	for key := range read {
-		if r.Roster.Record(key) == nil {
-			delete(read, key) // the roster is bounded, and so this map is
 		}
 	}
 }
