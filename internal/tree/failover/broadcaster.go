@@ -143,6 +143,9 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lead) {
 	lead.Run, lead.Pair, lead.Shown = b.clock.run, b.pair, b.shown
 	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
+	if b.clock.run == 0 {
+		b.late.born = SignedClock{Run: b.origin.Run(), Birth: ClockBirth{now, b.cfg.Reserved}}
+	}
 	b.clock.run = b.origin.Run()
 	b.late.leads[b.clock.run] = b.clock.offset
 	if b.origin.Slicer.Epoch() != 0 {
@@ -154,9 +157,18 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 // noteSigning records that the node signs by its present clock, once that has a name.
 func (b *Broadcaster) noteSigning() {
 	b.signedRun = b.clock.run
-	if b.cfg.OnClock != nil && b.signedRun != 0 {
-		b.cfg.OnClock(SignedClock{Run: b.signedRun, Lead: b.clock.offset - b.wall.lead, Last: b.reserved, After: b.signsAfter(b.signedRun)})
+	if b.cfg.OnClock == nil || b.signedRun == 0 {
+		return
 	}
+	clock, saved := b.cfg.SignedClocks.find(b.signedRun)
+	if !saved {
+		clock.After = b.late.after
+	}
+	if b.late.born.Run == b.signedRun {
+		clock.Birth = b.late.born.Birth
+	}
+	clock.Run, clock.Lead, clock.Last = b.signedRun, b.clock.offset-b.wall.lead, b.reserved
+	b.cfg.OnClock(clock)
 }
 
 // signing is the Env of a Broadcaster that acts.

@@ -142,3 +142,31 @@ func TestARestartSoonAfterAStartThatReopensNamesNothingSinceAsOffAir(t *testing.
 		}
 	}
 }
+
+// The folder is a copy from the process that ended the show.
+func TestACopyNamesNoRunFromBeforeTheOneThatMadeTheEnd(t *testing.T) {
+	b := newLoneBackup()
+	cfg := b.cfg
+	cfg.OnClock = func(c SignedClock) { cfg.SignedClocks = cfg.SignedClocks.With(c) }
+	cfg.Backup = false
+	run := func() (clock uint64) {
+		cfg.Seed[3]++
+		b.Broadcaster = NewBroadcaster(b.now, cfg, b)
+		b.feed("abcd")
+		cfg.Reserved, cfg.Restarted = b.reserved, true
+		return b.clock.run
+	}
+	before := run()
+	run()
+	b.SetEnded(b.now, true)
+	decided := b.Decisions()
+	after := run()
+	run()
+	b.Learn(b.now, decided.All()...)
+	names := func(clock uint64) bool {
+		return slices.ContainsFunc(b.Decisions().Missed(), func(m offair.Missed) bool { return m.Clock == clock })
+	}
+	if names(before) || !names(after) {
+		t.Errorf("the runs before and after the end are %d and %d, and it names %v", before, after, b.Decisions().Missed())
+	}
+}

@@ -29,6 +29,7 @@ type lateWord struct {
 	untoldEnd unit.Instant   // the last end of which the other origin could not be told
 	beforeEnd uint64         // othersProgress at the last end that was made here
 	unlisted  uint64         // the number after the other origin's last in the catalogue
+	born      SignedClock    // the Run and Birth of the last clock that this process began
 	startedAt unit.Instant   // in the machine's time
 	after     ReopeningStart // the last before all that this process signs
 }
@@ -51,6 +52,14 @@ type SignedClock struct {
 	Last uint64        `json:"last"`    // no chunk of it has a higher number
 	// After came before all that the origin has signed by it.
 	After ReopeningStart `json:"after,omitzero"`
+	// Birth is zero unless this origin began the clock.
+	Birth ClockBirth `json:"birth,omitzero"`
+}
+
+// ClockBirth says when a clock began, and that the origin's earlier processes had then signed no chunk above a number.
+type ClockBirth struct {
+	At      unit.Instant `json:"at"` // on that clock
+	Follows uint64       `json:"follows"`
 }
 
 // maxSignedClocks is how many restarts a split may outlast.
@@ -66,7 +75,15 @@ func (cs SignedClocks) With(c SignedClock) SignedClocks {
 }
 
 func (cs SignedClocks) has(run uint64) bool {
-	return slices.ContainsFunc(cs, func(c SignedClock) bool { return c.Run == run })
+	_, found := cs.find(run)
+	return found
+}
+
+func (cs SignedClocks) find(run uint64) (_ SignedClock, found bool) {
+	if i := slices.IndexFunc(cs, func(c SignedClock) bool { return c.Run == run }); i >= 0 {
+		return cs[i], true
+	}
+	return SignedClock{}, false
 }
 
 // compareClock notes the other origin's clock, from a beacon that was on its way for at most trip.
@@ -85,8 +102,8 @@ func (b *Broadcaster) lead(clock uint64) (lead time.Duration, known bool) {
 	}
 	lead, known = b.late.leads[clock]
 	// A beacon's word comes first, since the computer's clock may have been set between two processes.
-	if i := slices.IndexFunc(b.cfg.SignedClocks, func(c SignedClock) bool { return c.Run == clock }); !known && i >= 0 {
-		return b.cfg.SignedClocks[i].Lead, true
+	if saved, found := b.cfg.SignedClocks.find(clock); !known && found {
+		return saved.Lead, true
 	}
 	if !known {
 		lead, known = b.late.assumed[clock]
@@ -194,13 +211,25 @@ func (b *Broadcaster) withMissed(now unit.Instant, set decision.Set, off offair.
 		}
 	}
 	lead, _ := b.lead(off.Clock)
+	onAir := b.lastBefore(set, off)
 	for _, earlier := range b.cfg.SignedClocks {
 		dated := b.onClock(off, earlier.Run)
-		if dated.Clock != 0 && earlier.Last != 0 && off.From < b.late.startedAt.Add(lead) && !earlier.After.ended(off) {
+		if dated.Clock != 0 && earlier.Last > onAir && off.From < b.late.startedAt.Add(lead) && !earlier.After.ended(off) {
 			report(dated, earlier.Last)
 		}
 	}
 	return set
+}
+
+// lastBefore returns a number up to which this origin's chunks came before a stretch, because it had yet to begin the clock that dated that.
+// It is zero if readers may need word of those chunks all the same, since another origin has put them in doubt.
+func (b *Broadcaster) lastBefore(set decision.Set, off offair.Stretch) uint64 {
+	clock, _ := b.cfg.SignedClocks.find(off.Clock)
+	doubtsOwn := func(m offair.Missed) bool { return m.IsUntold() && chunk.SameOrigin(m.Last, b.ownNumber()) }
+	if off.From < clock.Birth.At || b.partner.paired() || slices.ContainsFunc(set.MissedOf(offair.Stretches{off}), doubtsOwn) {
+		return 0
+	}
+	return clock.Birth.Follows
 }
 
 // withUntold adds to a set that an end which was made here has not reached the other origin. That one may never hear of it, and so never name its chunks.

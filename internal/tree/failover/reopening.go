@@ -2,7 +2,6 @@ package failover
 
 import (
 	"cmp"
-	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
@@ -65,12 +64,4 @@ func lastReopeningStart(now unit.Instant, cfg BroadcasterConfig) (last Reopening
 // comes after that stretch, however late the node hears of the end and whatever the clocks say.
 func (s ReopeningStart) ended(off offair.Stretch) bool {
 	return s.From != 0 && off.To >= s.From && off.To <= s.To
-}
-
-// signsAfter returns SignedClock.After for a clock that the node signs by.
-func (b *Broadcaster) signsAfter(clock uint64) ReopeningStart {
-	if i := slices.IndexFunc(b.cfg.SignedClocks, func(c SignedClock) bool { return c.Run == clock }); i >= 0 {
-		return b.cfg.SignedClocks[i].After
-	}
-	return b.late.after
 }
