@@ -112,6 +112,9 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 		if m.Duty == wire.Acting && p.paired() {
 			b.noteEpoch(now, m.Epoch)
 		}
+		if b.hasMet(m.Run) { // it may have waited while this node was frozen, and be the other's last word
+			b.takeDecisions(now, m)
+		}
 		p.challenge(now, from, m)
 	} else if newest, moved := p.accept(now, from, m, trip); newest {
 		b.followPartner(now, m, trip, moved)
