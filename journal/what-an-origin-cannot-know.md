@@ -54,6 +54,15 @@ Lists, editions and the closing [do refuse now](any-start-may-be-old.md) in most
 **Where refusing is possible, umbra refuses:** on a copy, on a disk that a note or a checkpoint shows to be behind, after a boot that no peer watched, and after [a break of over a day](boot-note.md#a-day-is-the-longest-that-anybody-can-answer-for).
 The day is a choice, and no part of the proof. It is what lets an operator switch off for the night. An upgrade was excused at any age, until [a later design](only-a-brief-break.md) let no break of over 30 s pass for lists.
 
+## Viewers of an origin that missed a reopening
+
+An origin has ended the show, and is cut off. The other reopens it, tells the keepers, and fails. The first then loses its disk, and its viewers show it slices that say "ended" and are later than the reopening.
+
+In a second history the operator presses "End" once more at the first origin, after that reopening and while it is still cut off. A repeated end changes no slice, so the viewers and the keepers hold the same bytes in both.
+The restored origin must therefore act alike. Going on air would broadcast after the operator's last word in the second history, so it stays ended, which one press undoes.
+
+This proves it only for today's slices. One that named the version of its end would part the two. That changes what every viewer parses and saves as proof, and was not built for a fault that needs a split and the loss of both origins.
+
 ## Decisions on both sides of a split, with wrong clocks
 
 A decision is dated after every one that its origin knew. Two that were made in ignorance of each other have only the clocks to order them.

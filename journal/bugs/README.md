@@ -656,6 +656,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took its old secrets through a tunnel, and went on air after an end](old-secrets-from-own-computer.md)
 - [An old copy of a closed archive's origin archived a show that the closed list lacks](show-archived-after-closing.md)
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
+- [A backup that woke from a freeze dropped the end that had waited for it](woken-origin-drops-the-end.md)
+- [A click on "vouch" or "Keep the old stream key" took effect however long it had waited](late-vouching.md)
 - [A restored copy put the show from before an earlier restart in doubt](copy-doubts-earlier-runs.md)
 - [A key that was restored with `--backup --stdin` broadcast after the end](restored-backup-airs-stdin.md)
 - [An origin that was restored with `--backup` closed over a sender](restored-backup-forgets-debts.md)

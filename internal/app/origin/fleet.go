@@ -47,7 +47,7 @@ func (o *origin) listServers() {
 	o.Web.Guarded("GET /control/server-pass", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, map[string]string{"pass": o.serverPass().String()})
 	}))
-	httpapi.Control(o.Web, "forget-servers", func(struct{}) error {
+	httpapi.Direct(o.Web, "forget-servers", func(httpapi.Call, struct{}) error {
 		s.list.ForgetGone()
 		return nil
 	})

@@ -221,11 +221,11 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 
 // routeVouching adds the controls by which the operator answers for what no peer can.
 func (o *origin) routeVouching() {
-	httpapi.Control(o.Web, "keep-secrets", func(struct{}) error {
+	httpapi.Direct(o.Web, "keep-secrets", func(httpapi.Call, struct{}) error {
 		if o.hold.on.Load() {
 			o.hold.keptByOperator.Store(true)
 		}
 		return o.releaseSecrets()
 	})
-	httpapi.Control(o.Web, "vouch", func(struct{}) error { return o.keep.Vouch() })
+	httpapi.Direct(o.Web, "vouch", func(httpapi.Call, struct{}) error { return o.keep.Vouch() })
 }
