@@ -16,10 +16,25 @@ const (
 // holds follows how long a source's pictures wait at the origin. The wait grows for one that is faster than real time.
 // It stays level for a live one that only had a head start, as ffmpeg has after it has probed its input.
 type holds struct {
-	began    time.Time // when a picture was last held for at most leastHold
-	longest  time.Duration
-	grewAt   time.Time
-	shortest time.Duration // since then
+	began time.Time // when a picture was last held for at most leastHold
+	ever  peak
+	// lately begins anew with each harmless hold and each catching up, since the pictures that a stall has delayed wait less than the rest.
+	lately   peak
+	shortest time.Duration // since that grew
+}
+
+// peak is the longest hold of some.
+type peak struct {
+	longest time.Duration
+	grewAt  time.Time
+}
+
+func (p *peak) grows(now time.Time, held time.Duration) bool {
+	if held <= p.longest+leastGain {
+		return false
+	}
+	*p = peak{held, now}
+	return true
 }
 
 // note takes a picture's hold. It returns whether the hold is growing, or else how much of it is a head start.
@@ -27,20 +42,24 @@ func (h *holds) note(now time.Time, held time.Duration) (grows bool, headStart t
 	if held <= leastHold {
 		h.began = now
 	}
-	if held > h.longest+leastGain {
-		h.longest, h.grewAt, h.shortest = held, now, held
+	h.shortest = min(h.shortest, held)
+	if held <= harmlessHold {
+		h.lately = peak{}
+	} else if h.lately.grows(now, held) {
+		h.shortest = held
+	}
+	if h.ever.grows(now, held) {
 		return held > harmlessHold || h.crept(), 0
 	}
-	h.shortest = min(h.shortest, held)
-	if h.crept() || now.Sub(h.grewAt) < levelFor || h.shortest <= harmlessHold {
+	if h.crept() || h.shortest <= harmlessHold || now.Sub(h.lately.grewAt) < levelFor {
 		return false, 0
 	}
-	headStart, h.shortest = h.shortest, 0
+	headStart, h.shortest, h.lately = h.shortest, 0, peak{}
 	return false, headStart
 }
 
 // crept reports whether the hold has grown too slowly to have come from one burst.
-func (h *holds) crept() bool { return h.grewAt.Sub(h.began) > 2*h.longest }
+func (h *holds) crept() bool { return h.ever.grewAt.Sub(h.began) > 2*h.ever.longest }
 
 // judgeHold warns of a source that gains on real time. It lets one with a head start catch up, which would otherwise stay late for good.
 func (s *session) judgeHold(now time.Time, held time.Duration) {

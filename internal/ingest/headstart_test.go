@@ -33,6 +33,43 @@ func TestALiveEncoderWithAHeadStartCatchesUp(t *testing.T) {
 	}
 }
 
+func TestAHeadStartIsMadeUpWheneverItsLineStalls(t *testing.T) {
+	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 81")
+	for _, ahead := range []float64{7, 12} {
+		for _, stall := range []float64{2.5, 6, 10} {
+			for _, from := range []float64{2, 6, 11, 14} {
+				var r *rig
+				synctest.Test(t, func(t *testing.T) {
+					r = newRig(t)
+					if err := pipePictures(r, stream, func(stamp float64) float64 {
+						if at := max(0, stamp-ahead); at < from || at > from+stall {
+							return at
+						}
+						return from + stall
+					}); err != nil {
+						t.Fatal(err)
+					}
+					if last := r.made()[80]; last.began.Sub(last.oldest()) > harmlessHold+time.Second/10 {
+						t.Errorf("%v s ahead, with a stall of %v s at %v s: its last second goes out %v old", ahead, stall, from, last.began.Sub(last.oldest()))
+					}
+				})
+				r.t = t
+				r.wantPictures(stream)
+			}
+		}
+	}
+}
+
+func TestPicturesThatComeInLargeBatchesHaveNoHeadStart(t *testing.T) {
+	var h holds
+	began := time.Now()
+	for at := time.Duration(0); at < 2*time.Minute; at += 40 * time.Millisecond {
+		if grows, headStart := h.note(began.Add(at), at%(12*time.Second)); headStart > 0 || grows && at > 12*time.Second {
+			t.Fatalf("after %v the head start is %v, and whether the hold grows is %v", at, headStart, grows)
+		}
+	}
+}
+
 // Filler makes the stream twice as large as the origin's room, so its end waits in the encoder.
 func TestAWaitOnTheEncodersSideCountsAsAge(t *testing.T) {
 	const seconds, speed = 20, 10

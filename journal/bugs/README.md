@@ -23,6 +23,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify --dir` failed a right mirror of wget](verify-fails-a-name-with-two-marks.md)
 - [`close` cut off an `add` at the origin under a revoked name](close-cuts-off-add-under-revoked-name.md)
 - [A sender whose tapes were deleted on its own advice could not settle its debt](emptied-sender-cannot-settle.md)
+- [One stall after an encoder's opening burst left all viewers late for good](head-start-outlasts-a-stall.md)
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A sender got no answer for an hour after the broadcast's clock had changed](choices-had-no-clock.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
