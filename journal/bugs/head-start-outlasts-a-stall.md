@@ -13,3 +13,7 @@
 **Test.** TestAHeadStartIsMadeUpWheneverItsLineStalls, which failed without the fix.
 
 **Cost.** Viewers get one more gap in such a case.
+
+**Still open.** The same check saw viewers say "live" for the first 8 s of such a queue, whose pictures were 11 s old. TestTheFirstPicturesOfAHeadStartPassForNoYoungerThanTheyAre is expected to fail.
+A picture is at least as old as the video that has come after it is long. But the origin queues bytes, and parses them only when they are due. A cure would queue parsed pictures, which was not tried.
+Dividing the queued bytes by the rate was rejected without a trial, since filler in MPEG-TS would then make a sound encoder "behind".
