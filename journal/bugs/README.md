@@ -50,6 +50,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Late seconds were dropped or misplaced after an origin restarted with a slower clock](late-seconds-on-a-slow-clock.md)
 - [Readers differed about what was on air](readers-differed-about-off-air.md)
 - [Damaged pictures were left out and not counted](damaged-pictures-not-counted.md)
+- [After a gap, `export` skipped a keyframe that lay inside a chunk](export-skips-keyframe-inside-chunk.md)
 - [The replay left out a second that 17 viewers had played](run-that-begins-unseen.md)
 - [A second reopening took on-air seconds out of the replay](second-reopening-lengthens-break.md)
 - [A sender said nothing of a card that it could not read, or that hung](sender-hid-a-card-that-it-could-not-read.md)

@@ -13,3 +13,6 @@ If the sender's computer has restarted, nobody has measured the step. Its own ti
 **Tests.** TestLateSecondsKeepTheirPlaceThoughTheOriginRestartsWithASlowClock, TestALateSecondTellsReadersHowItsFormerClockCompares, TestABreakIsFoundOnTheClockThatDatedTheSecond and TestARecordingFromAnotherBootSaysWhetherTheTimesStillAgree
 
 **Cost.** Such a chunk's record is about 12 bytes longer. Readers take a sender's word for how two clocks compare, unless an earlier record has said that.
+
+**What stays open.** A sender that never met the former clock has measured nothing (TestALateSecondIsNotDisplacedByAClockThatItsOwnHasNotMet). Its chunks look exactly like those that a stand-in has rightly displaced before a plain restart.
+Readers could keep both, or name them and exit with 1. Either would also hit every earlier archive with a restart and a stand-in, since those have no meetings. That was only thought through.

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/sent"
+	"umbra/lab/knownbug"
 )
 
 // tapeRun returns one epoch's chunks. "A3" is second 3 of telescope A, and "a3" its start. "X3" is from no sender. All have the same pictures.
@@ -148,4 +149,17 @@ func TestASenderThatWasOnAirForAPartOfASecondYieldsAfterIt(t *testing.T) {
 	if show, displaced := tapeShow(chunks); show != "A1* B2 B3 B4" || displaced != 3 {
 		t.Errorf("the show is %s, and %d seconds are displaced", show, displaced)
 	}
+}
+
+// A's seconds were made after B's, while the origin was down. Its new clock is 3 s behind, and A's sender never met the former one.
+func TestALateSecondIsNotDisplacedByAClockThatItsOwnHasNotMet(t *testing.T) {
+	late := tapeRun(3, true, "A2 A3")
+	for i := range late {
+		late[i].Run = "8"
+	}
+	var seen error
+	if show, displaced := tapeShow(append(tapeRun(1, false, "B1 B2 B3 B4"), late...)); displaced > 0 {
+		seen = fmt.Errorf("the show is %s", show)
+	}
+	knownbug.Open(t, "If an origin restarts with a slower clock, the replay can lack or misplace the seconds from before that of a sender that had never reached it.", seen)
 }

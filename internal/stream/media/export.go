@@ -13,7 +13,7 @@ import (
 )
 
 // Export writes chunks as one MP4 file, with its duration and index at the front. Gaps are cut out.
-// Memory holds one chunk and the index, which grows by a few megabytes an hour.
+// Memory holds a few chunks and the index, which grows by a few megabytes an hour.
 type Export struct {
 	file         ExportFile
 	size         int64 // of the media data so far
@@ -24,6 +24,7 @@ type Export struct {
 	sound        Audio // the last that the source had
 	report       ExportReport
 	ledger       ledger
+	waiting      []givenChunk // see settleWaiting
 }
 
 // ExportFile is an empty file. Finish reads it back, to make room for the index.
@@ -52,25 +53,47 @@ func NewExport(file ExportFile) *Export { return &Export{file: file} }
 func (e *Export) Add(seq uint64, data []byte) error { return e.add(seq, data, false) }
 
 // Continue is Add for a chunk whose pictures are known to go on from those of the last, though it may be of another run.
-func (e *Export) Continue(seq uint64, data []byte) error {
-	return e.add(seq, data, e.splicer.started && e.splicer.seq == e.last)
-}
+func (e *Export) Continue(seq uint64, data []byte) error { return e.add(seq, data, true) }
 
 func (e *Export) add(seq uint64, data []byte, continues bool) error {
 	if e.begun && seq == e.last {
 		return fmt.Errorf("chunk %d was given twice", seq)
 	}
-	e.begun, e.last = true, seq
 	content, err := Parse(data)
-	if errors.Is(err, ErrNotMedia) {
+	if err != nil && !errors.Is(err, ErrNotMedia) {
+		return fmt.Errorf("chunk %d: %w", seq, err)
+	}
+	c, isVideo := givenChunk{content, seq, e.last, continues}, err == nil
+	e.begun, e.last = true, seq
+	goesOn := isVideo && c.goesOn()
+	if len(e.waiting) > 0 && len(e.waiting) < maxWaiting && goesOn && c.Settings == nil {
+		e.waiting = append(e.waiting, c)
+		return nil
+	}
+	var settings *Settings
+	if goesOn {
+		settings = c.Settings
+	}
+	if err := e.settleWaiting(settings); err != nil {
+		return err
+	}
+	if !isVideo {
 		e.report.Skipped++
 		e.ledger.omit(NoVideo, seq, 0)
 		return nil
-	} else if err != nil {
-		return fmt.Errorf("chunk %d: %w", seq, err)
 	}
+	return e.splice(c, true)
+}
+
+// splice writes a chunk, or names it as left out. If mayWait, one with a keyframe inside it waits instead.
+func (e *Export) splice(c givenChunk, mayWait bool) error {
+	seq, content, continues := c.seq, c.Content, c.continues && e.splicer.started && e.splicer.seq == c.after
 	decoded := e.splicer.lineage
 	seg, left := e.splicer.add(seq, content, continues)
+	if seg == nil && mayWait && left.repeated == 0 && c.firstKeyframe() > 0 && e.ledger.whySkipped(content) == NoKeyframe {
+		e.waiting = append(e.waiting, c)
+		return nil
+	}
 	e.ledger.due += len(content.Video) - left.repeated
 	if seg == nil {
 		e.report.Skipped++
@@ -130,6 +153,9 @@ func (e *Export) write(track *trackIndex, frames []Frame) error {
 // Finish writes the index, and reports on the file. It fails if no chunk could be written,
 // or if the index and the omissions do not add up to the pictures that it was given.
 func (e *Export) Finish() (ExportReport, error) {
+	if err := e.settleWaiting(nil); err != nil {
+		return e.report, err
+	}
 	if e.report.Written == 0 {
 		return e.report, fmt.Errorf("none of the %d chunks in that span starts with a keyframe of video", e.report.Skipped)
 	}

@@ -70,3 +70,40 @@ func TestAnExportTakesOneRunsChunksInTheOrderOfTheirPictures(t *testing.T) {
 		t.Errorf("it reports %+v, and leaves out %v (%v)", report, export.Omissions(), err)
 	}
 }
+
+// The pictures before the first chunk are missing. A break after the second hides its settings.
+func TestAnExportGoesOnAtAKeyframeInsideAChunk(t *testing.T) {
+	t.Parallel()
+	whole := mediatest.Encoded(t, "-bf 0 -g 10 -sc_threshold 0")
+	all, err := media.Parse(whole)
+	if err != nil {
+		t.Fatal(err)
+	}
+	part := func(from, to int) media.Content {
+		c := all
+		if c.Video, c.Audio, c.Break = all.Video[from:to], nil, false; !c.Video[0].IDR {
+			c.Settings, c.Follows = nil, media.Lineage(0).After(all.Video[:from]...)
+		}
+		return c
+	}
+	pictures := mediatest.Pictures(t, whole)
+	for _, newSettings := range []bool{false, true} {
+		file, last, from := mediatest.TempFile(t), part(20, 30), 10
+		if last.Break = newSettings; newSettings {
+			from = 20
+		}
+		export := media.NewExport(file)
+		for i, c := range []media.Content{part(7, 14), part(14, 20), last} {
+			if err := export.Add(uint64(1+i), mediatest.Chunk(t, c)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := export.Finish(); err != nil {
+			t.Fatal(err)
+		}
+		got, named := mediatest.Pictures(t, mediatest.Contents(t, file)), export.Omissions()
+		if !slices.Equal(got, pictures[from:30]) || len(named) != 1 || named[0].Frames != from-7 {
+			t.Errorf("with a break: %v. The file has %d pictures, and names %v", newSettings, len(got), named)
+		}
+	}
+}
