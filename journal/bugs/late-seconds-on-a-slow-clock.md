@@ -10,6 +10,8 @@ The origin also took a break's dates to be on the former clock after it had conv
 **Fix.** The sender had measured the step all along. It now reports small steps too. The origin signs the date on its own clock, and puts the step into the chunk's record as a meeting. One function puts the breaks on the second's clock.
 If the sender's computer has restarted, nobody has measured the step. Its own time then serves as a check, and if that shows one of over 4 s, the second is marked as undated and `export` exits with 1.
 
+An outside test of the fix found that `export` still doubted such seconds from before an end, if the origin had restarted during the break. Readers now use the meeting for those too (TestASendersSecondsFromBeforeAnEndDoNotHangOnTheBreaksLength).
+
 **Tests.** TestLateSecondsKeepTheirPlaceThoughTheOriginRestartsWithASlowClock, TestALateSecondTellsReadersHowItsFormerClockCompares, TestABreakIsFoundOnTheClockThatDatedTheSecond and TestARecordingFromAnotherBootSaysWhetherTheTimesStillAgree
 
 **Cost.** Such a chunk's record is about 12 bytes longer. Readers take a sender's word for how two clocks compare, unless an earlier record has said that.

@@ -105,7 +105,7 @@ func (e *knownEnds) judgeByReport(at chain.Place, length time.Duration, r offair
 
 // judgeSent finds a sender's late second that began during a stretch which is over. Its origin may have missed that end, though its record names a later one.
 func (e *knownEnds) judgeSent(at chain.Place, off offair.Stretch) offair.Verdict {
-	if !at.Unseen || off.To == unit.Never || !at.SentLate() {
+	if !at.Unseen || off.To == unit.Never || !at.SentLate() || e.sentBeforeEnd(at, off) {
 		return offair.OnAir
 	}
 	made, compared := dateOn(off.Clock, at, e.clocks)

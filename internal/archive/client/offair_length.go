@@ -14,7 +14,7 @@ import (
 
 // hangsOnLength reports whether a chunk is from off air if such a stretch was long enough, and otherwise not.
 func (e *knownEnds) hangsOnLength(at chain.Place, length time.Duration, off offair.Stretch) bool {
-	if !off.LengthUnknown() {
+	if !off.LengthUnknown() || e.sentBeforeEnd(at, off) {
 		return false
 	}
 	if chain.RecordOf(at.Link).KnownEnd > off.Version() { // it was signed after the reopening, but may have been made before
@@ -25,6 +25,16 @@ func (e *knownEnds) hangsOnLength(at chain.Place, length time.Duration, off offa
 	return madeSince(0) || slices.ContainsFunc(e.reports, func(r offair.Report) bool {
 		return r.End == off && (namesSinceEnd(r, at) || chunk.SameOrigin(at.Seq, r.Last) && madeSince(length))
 	})
+}
+
+// sentBeforeEnd reports whether a sender's late second began before such a stretch, by the clock that dated its end.
+// It does so only if its origin knew of that end, and so has found that the second was over by then.
+func (e *knownEnds) sentBeforeEnd(at chain.Place, off offair.Stretch) bool {
+	if !off.LengthUnknown() || !at.SentLate() || unknownTo(at, off) {
+		return false
+	}
+	made, compared := dateOn(off.EndClock, at, e.clocks)
+	return compared && !offair.Stretch{From: off.From, To: unit.Never}.Touches(made, time.Nanosecond)
 }
 
 // namesSinceEnd reports whether an origin has named a chunk as made after an end, and before word of that came.

@@ -308,6 +308,24 @@ func TestTheCaveatCountsTheChunksInDoubtThatAFilterPicks(t *testing.T) {
 	}
 }
 
+// The origin has restarted during the break, with clock 7. A sender has compared that with clock 9, which dated the end.
+func TestASendersSecondsFromBeforeAnEndDoNotHangOnTheBreaksLength(t *testing.T) {
+	for _, step := range []uint64{0, 15} {
+		set := decision.Set{}.WithEndOn(9, showSecond(30), true).WithEndOn(7, showSecond(40+step), false)
+		var late signedEntries
+		for _, seq := range []uint64{25, 35} {
+			e := chunkDeposit(7, seq, seq+step)
+			met := []chain.Meeting{{Run: 9, Ahead: -time.Duration(step) * time.Second}}
+			e.Files[0].Facts.Link = chain.Record{Late: true, Met: met, KnownEnd: showSecond(40 + step), Tape: chain.Tape{ID: 1}}.Link()
+			late = append(late, e)
+		}
+		got, err := selectOffAir(t, late, set, catalogue.Filter{From: int64(showSecond(20))})
+		if want := []chain.Note{{Kind: chain.MaybeOnAir, From: 35, To: 35}}; err != nil || len(got.Items) != 1 || !slices.Equal(got.Doubts.Notes(), want) {
+			t.Errorf("with a step of %d s, it lists %d chunks with the notes %v (%v)", step, len(got.Items), got.Doubts.Notes(), err)
+		}
+	}
+}
+
 func showSecond(n uint64) unit.Instant { return unit.Instant(1e18 + n*1e9) }
 
 // chunkDeposit returns the entry of a chunk. Only chunk 4 had an audience.
