@@ -284,6 +284,12 @@ func (k *keeperService) Start(service.Service) error {
 	}
 	go func() {
 		defer close(done)
+		for _, arg := range args { // that file is read before the command itself waits
+			config, found := strings.CutPrefix(arg, "--"+configFlagName+"=")
+			if found && !viewer.WaitForFolder(ctx, filepath.Dir(config), slog.Default()) {
+				return
+			}
+		}
 		if err := runCommand(ctx, slices.Concat([]string{command, "--" + waitForDataFlag}, args)); err != nil {
 			slog.Error("the service failed", "err", err)
 			os.Exit(1) // so that the manager tries again

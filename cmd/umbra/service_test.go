@@ -1,10 +1,14 @@
 package main
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kardianos/service"
+
+	"umbra/internal/app/datadir"
 )
 
 func TestSystemdUnitKeepsTextAsText(t *testing.T) {
@@ -25,5 +29,14 @@ func TestSystemdUnitKeepsTextAsText(t *testing.T) {
 	c.Option["UserService"] = false
 	if unit := systemdUnit(c); !strings.Contains(unit, "WantedBy=multi-user.target") {
 		t.Errorf("the system's unit does not start at boot:\n%s", unit)
+	}
+}
+
+func TestAServiceWithAPassWaitsForItsDrive(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "unmounted")
+	k := &keeperService{args: []string{relayArgument, "LINK", "--data=" + data, "--config=" + filepath.Join(data, datadir.ServiceFile)}}
+	// A service that fails ends this process.
+	if err := errors.Join(k.Start(nil), k.Stop(nil)); err != nil {
+		t.Fatal(err)
 	}
 }

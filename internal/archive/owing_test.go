@@ -506,3 +506,23 @@ func TestAnUpgradeRemembersASenderWhoseSecondsStillWaitOnTheDisk(t *testing.T) {
 	})
 	s.origin.wantOwed(archive.Curation{}, "before an upgrade")
 }
+
+func TestANewBackupThatRestartsBeforeItHasReadTheKeepersHasForgottenNobody(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	restartAll(s.origin)
+	backup := s.addBackup()
+	s.await("the backup has met the other on its disk", func() bool {
+		_, err := os.Stat(filepath.Join(backup.cfg.Dir, archive.Folder, "other-origin"))
+		return err == nil && !slices.ContainsFunc(backup.origin.Status().Origin.Owing, func(d registrar.Debtor) bool { return d.Kind == registrar.OriginKind })
+	})
+	restartAll(backup)
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.awaitPair(backup)
+	s.await("it is closed", func() bool { s.vouch(); return s.closeArchive() == nil })
+}

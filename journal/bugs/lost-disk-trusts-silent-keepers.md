@@ -9,6 +9,8 @@
 **Fix.** Whenever an origin's disk is known to be lost or old, a debt stands for all whom it may have forgotten. The origin knows that from an empty or copied folder, from its boot note, or from a run that keepers know and the disk lacks. The other origin knows it of a backup.
 Only the operator ends that debt. `vouch --delivered` does so without giving up a known debt or counting a loss, so `--give-up` keeps its meaning.
 
+A tester found that a new backup which restarted before it had read the keepers counted as a lost disk. It now takes that debt back (TestANewBackupThatRestartsBeforeItHasReadTheKeepersHasForgottenNobody).
+
 **Not chosen.** The Archive card's state could be `owed` after every such start. Scripts wait for `safe` after a restore, so that state still depends on whether a peer stayed on. The card lists the debt in either case, and is not green.
 
 **Tests.** TestASenderOfWhichOnlyCutOffKeepersHaveNotHeardKeepsTheArchiveOpenAfterALostDisk, TestASenderThatASnapshotLacksKeepsTheArchiveOpen and TestASenderThatOnlyTheBackupsLostDiskKnewKeepsTheArchiveOpen.

@@ -10,4 +10,6 @@
 
 **Tests.** The script `service.txtar` in `cmd/umbra/testdata/script`, and TestOnlyAPurgeRemovesTheFileWithThePass. No real service was installed.
 
-**Cost.** While the data folder's drive is away, such a service exits and is started again, where others wait.
+A tester found that such a service exited while its drive was away. It now waits, as TestAServiceWithAPassWaitsForItsDrive shows.
+
+**Cost.** One more file in the data folder.

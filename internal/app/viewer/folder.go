@@ -34,8 +34,8 @@ func openFolder(path, broadcast string) (*datadir.Dir, error) {
 	}
 }
 
-// waitForFolder returns true once the data folder exists, and false if ctx ends first.
-func waitForFolder(ctx context.Context, path string, log *slog.Logger) bool {
+// WaitForFolder returns true once the data folder exists, and false if ctx ends first.
+func WaitForFolder(ctx context.Context, path string, log *slog.Logger) bool {
 	if !datadir.Exists(path) {
 		log.Warn("waiting for the data folder", "data", path,
 			"advice", "Mount its drive. To begin anew with an empty folder, run 'umbra keep' on it once by hand.")

@@ -70,7 +70,7 @@ type viewer struct {
 
 // Run is the viewer, until ctx ends. It hands its children over before it returns.
 func Run(ctx context.Context, cfg Config) error {
-	if cfg.WaitForData && !waitForFolder(ctx, cfg.Data, cfg.Log) {
+	if cfg.WaitForData && !WaitForFolder(ctx, cfg.Data, cfg.Log) {
 		if cfg.Retire {
 			return errNotRetired
 		}

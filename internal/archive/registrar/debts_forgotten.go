@@ -28,6 +28,20 @@ func (r *Registrar) awaitForgotten(run catalogue.RunID) {
 	r.debts.merge(never, []rpc.Debt{forgottenBy(run)})
 }
 
+// noteForgottenAtStart leaves a backup's empty disk to the other origin, which knows whether it is its first. If that is silent, endRecovery stands in.
+func (r *Registrar) noteForgottenAtStart() {
+	word, newBackup := forgottenBy(r.checkpointer.runID()), r.Standby && hasMark(r.FS, beganEmptyFile)
+	switch {
+	case r.lostDisk && !newBackup || r.lacksRemembered():
+	case r.lostDisk && r.backlog.everHeard(): // the other has judged this disk already, and would take this run for another loss
+		word.State = rpc.Settled
+	default:
+		return
+	}
+	r.debts.merge(never, []rpc.Debt{word})
+	r.debts.save(r.FS)
+}
+
 func isForgotten(d rpc.Debt) bool { return sameSource(d, unknownDebtor) && d.Folder == lostFolder }
 
 // VouchDelivered takes the operator's word that every sender and station has been run again since a disk was lost. Those that are known to owe still do.

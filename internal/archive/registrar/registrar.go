@@ -134,11 +134,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.measureBreak(feed)
 	r.recall(feed.BootNote, feed.Folder)
 	r.stayedOn = r.hasOwnHistory() && r.breakWasBrief()
-	// A backup's empty disk is usually its first. The other origin knows if it is not, and endRecovery stands in if that is silent.
-	if lostDisk && !(cfg.Standby && hasMark(r.FS, beganEmptyFile)) || r.lacksRemembered() {
-		r.awaitForgotten(r.checkpointer.runID())
-		r.debts.save(r.FS)
-	}
+	r.noteForgottenAtStart()
 	r.unwatched.Store(r.beginsUnwatched())
 	r.unwritten.noted = catalogue.Heads{}
 	r.recallUnwritten(false)
