@@ -20,6 +20,8 @@ Only the copies that a takeover begins with are left out of that, so a takeover 
 **Tests.** TestTheReplayHasWhatViewersPlayedWhereverTheyWent failed on 36 of 200 seeds, and now fails on none. The others are TestARunThatBeginsUnseenKeepsWhatItsFirstViewersFetched, TestViewersWhoComeDuringALongExposurePlayIt,
 TestAPartOfTheShowKeepsWhatViewersCaughtUpOnAfterIt, TestChunksThatOnlyViewersOfTheSmallPictureGetCountAsSeen and TestTheFirstChunkThatATakeoverShowsIsNotMarkedAsUnseen.
 
+On real processes, each origin was cut off with one sender in turn, and the first was restarted meanwhile. Before the fix, both runs had one or two played seconds `displaced`. After it, neither had.
+
 **Cost.** A fork can have up to 9 s that nobody saw. Seconds that went only to the archive lose the label "not seen live" if their run had viewers within 9 s, and the pages then say only when they were recorded.
 
 **What stays open.** If the origin fails before it has begun another chunk, no record shows that viewers came (TestTheReplayHasWhatViewersFetchedJustBeforeTheirOriginDied).
