@@ -77,7 +77,7 @@ func (o *Origin) Status() Status {
 		s.Keepers = r.KeepersUp()
 	} else {
 		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
-		s.Origin.LossesUnknown = o.feed.Unknown()
+		s.Origin.LossesUnknown, s.Origin.AtLeast = o.feed.Unknown(), true
 	}
 	if s.Origin.ChunksLost > 0 || s.Origin.LossesUnknown == 0 {
 		s.Origin.Lost = &s.Origin.ChunksLost

@@ -85,3 +85,15 @@ func TestACopyOnTheOriginsComputerIsNoThirdCopy(t *testing.T) {
 	time.Sleep(3 * tick) // for the keeper's record and a survey
 	s.awaitState("at-risk")
 }
+
+func TestAnOriginBeyondASplitGivesItsCountsAsALowerBound(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup, cut := s.addFarSide(0)
+	isBound := func() bool { return backup.origin.Status().Origin.AtLeast }
+	s.await("its counts are whole", func() bool { return !isBound() })
+	cut.Store(true)
+	s.addFrame(1000)
+	s.await("they are a lower bound", isBound)
+	cut.Store(false)
+	s.await("they are whole again", func() bool { return !isBound() && backup.origin.Status().Origin.FilesArchived == 1 })
+}

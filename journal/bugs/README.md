@@ -658,6 +658,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took its old secrets through a tunnel, and went on air after an end](old-secrets-from-own-computer.md)
 - [An old copy of a closed archive's origin archived a show that the closed list lacks](show-archived-after-closing.md)
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
+- [The first origin returned beside its replacement, and both acted](first-origin-returns-beside-replacement.md)
+- ["Keep the old stream key" revived a removed telescope's key without asking](keeping-secrets-revives-a-telescope.md)
+- [An origin beyond a split gave too low a count of archived items as whole](archived-count-called-whole.md)
 - [A backup that woke from a freeze dropped the end that had waited for it](woken-origin-drops-the-end.md)
 - [A click on "vouch" or "Keep the old stream key" took effect however long it had waited](late-vouching.md)
 - [A restored copy put the show from before an earlier restart in doubt](copy-doubts-earlier-runs.md)

@@ -200,6 +200,7 @@ interface ArchiveAtOrigin {
   losses_unknown: number;
   chunks_dropped: number;
   files_archived: number;
+  at_least: boolean;
   at_risk: number;
   unproven: number;
   at_risk_shelves?: ShelfAtRisk[];

@@ -54,7 +54,7 @@ var secretsHeld = health.Warning{
 	Code: "secrets-held", Severity: health.Degraded,
 	Text: "This origin started from a copy, so its token and stream key may have been replaced since. " +
 		"Until it hears from the other origin or its keepers, it refuses both, and every encoder.",
-	Advice: "If you have replaced neither since the copy was made, choose \"Keep the old stream key\" on the console. The token that was printed at this start works meanwhile.",
+	Advice: "If you have replaced neither since the copy was made, and removed no telescope, choose \"Keep the old stream key\" on the console. The token that was printed at this start works meanwhile.",
 }
 
 // holdOldSecrets must come before the archive opens, and before anybody can connect.

@@ -154,6 +154,13 @@ func (c *checkpointer) cover(until time.Duration, needed catalogue.Heads, byOrig
 	}
 }
 
+// coveredUntil returns the node time at which the span ends.
+func (c *checkpointer) coveredUntil() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.covered
+}
+
 // sinceCovered returns for how long the other origin may have archived things unseen.
 func (c *checkpointer) sinceCovered() time.Duration {
 	c.mu.Lock()

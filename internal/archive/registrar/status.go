@@ -37,6 +37,8 @@ type Status struct {
 	// LossesUnknown counts the times for which no origin can say how much was lost. ChunksLost is then only a lower bound.
 	LossesUnknown int64 `json:"losses_unknown"`
 	FilesArchived int64 `json:"files_archived"`
+	// AtLeast says that more may have been archived, by an earlier run or by the other origin, than those two count.
+	AtLeast bool `json:"at_least"`
 	// AtRisk is the shelves that fewer than three present hosts claim, leaving out the origin's own.
 	AtRisk int `json:"at_risk"`
 	// OldestAnswer is how many seconds ago, at most, each keeper that AtRisk counts was known to be up.
@@ -89,8 +91,15 @@ func (r *Registrar) Status() Status {
 	chunks, files := r.unannounced.subtractFrom(r.Catalogue)
 	unconfirmed := r.unconfirmed.count()
 	s.ChunksArchived, s.FilesArchived = max(0, chunks-unconfirmed.chunks), max(0, files-unconfirmed.files)
+	s.AtLeast = r.mayLackEntries()
 	s.WriteError, s.ReadError = spool.fs.Trouble(), spool.unreadable()
 	return s
+}
+
+// mayLackEntries is Status.AtLeast. A silent origin may be archiving beyond a split, unless the keepers have just been read.
+func (r *Registrar) mayLackEntries() bool {
+	parted := r.checkpointer.isPaired() && !r.partnerAnswers() && r.checkpointer.coveredUntil() < r.Now()-r.Tick*5/3
+	return !r.Freshness.CaughtUp() || r.Recovering() || parted
 }
 
 // tookOverUnheard reports whether this is a backup that has acted, and has never heard what waited at the first origin.

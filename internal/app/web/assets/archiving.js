@@ -83,12 +83,11 @@ export function showArchive(archive) {
   }
   const chunks = origin.seconds_archived + origin.chunks_waiting + missing(origin);
   write({
-    // Until it has caught up, the origin may lack entries that keepers have.
-    "archived": archive.caught_up
+    "archived": !origin.at_least
       ? `${count(origin.seconds_archived)} of ${plural(chunks, "second")} archived`
       : `At least ${plural(origin.seconds_archived, "second")} archived`,
     "waiting": count(origin.chunks_waiting),
-    "files": count(origin.files_archived) + (archive.caught_up ? "" : " or more"),
+    "files": count(origin.files_archived) + (origin.at_least ? " or more" : ""),
     "keepers": count(archive.keepers),
     "hosts": count(origin.takers.hosts),
     "archive-size": bytes(archive.bytes),
