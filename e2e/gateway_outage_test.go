@@ -94,9 +94,9 @@ func TestAnImpatientFFmpegOutlastsARestartOfTheEncoder(t *testing.T) {
 	gateway := startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort))
 	eventually(t, "a playlist", func() bool { return playlistStatus(t, gateway.Gateway) == http.StatusOK })
 	var recordings []string
-	for _, playlist := range []string{gateway.Gateway, startViewer(t, origin.Link).HTTP + "/live.m3u8", startNginx(t, gateway, gateway) + "/live.m3u8"} {
+	for _, playlist := range []string{gateway.Gateway, startViewer(t, origin.Link).HTTP + "/live.m3u8"} {
 		recording := filepath.Join(t.TempDir(), "show.gray")
-		start(t, exec.Command(need(t, "ffmpeg"), strings.Fields(fmt.Sprintf("-nostdin -loglevel error -max_reload 3 -user_agent Lavf/60.16.100 -i %s %s -flush_packets 1 %s", playlist, clockBars, recording))...))
+		start(t, exec.Command(need(t, "ffmpeg"), strings.Fields(fmt.Sprintf("-nostdin -loglevel error -max_reload 3 -i %s %s -flush_packets 1 %s", playlist, clockBars, recording))...))
 		recordings = append(recordings, recording)
 	}
 	awaitNewPictures := func() {

@@ -90,7 +90,7 @@ func TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache(t *testing.T) {
 	if inVain := reloadsWhileAway(t, true, true, 5*time.Second); inVain >= 2 {
 		seen = fmt.Errorf("%d reloads had nothing new", inVain)
 	}
-	knownbug.Open(t, "Behind a CDN, ffmpeg 6 quits HLS with 0 when the encoder restarts or the backup takes over.", seen)
+	knownbug.Open(t, "Behind a cache, ffmpeg 6 quits HLS with 0 when the encoder restarts or the backup takes over.", seen)
 }
 
 // One player records, and has the old playlist's end at once. The other reads at playing speed, and fetches it seconds later.

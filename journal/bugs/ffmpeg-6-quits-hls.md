@@ -9,8 +9,11 @@
 **Fix.** A viewer or a gateway notes which ffmpeg or mpv has fetched each segment. One that has the last gets its next playlist only when there is a new segment, and blank lines meanwhile. One that has more to fetch is answered at once.
 
 **What stays.** A cache answers a reload without asking the gateway, so only the playlist's text could slow the player. Its target duration would have to grow before the second reload, which is within 2 s of the last segment. Every ffmpeg and mpv would then stand still for that long at each late chunk.
-So the nginx recipe passes ffmpeg 6's reloads on, for at most 200 players, since each holds one of the gateway's 1,024 connections. With it, ffmpeg 6.1 outlasted a restart of the encoder or of the origin, a takeover, and a gateway that was killed or frozen in mid-show (8 of 8 runs).
-It quit when its gateway failed while the encoder was away (3 of 3), because an answer that has begun cannot come from the other gateway. There, and behind a CDN, it still needs `-max_reload 1000`.
+So behind a cache ffmpeg 6 still needs `-max_reload 1000`.
+
+**Tried and undone.** An nginx recipe passed ffmpeg 6's reloads on, for at most 200 players. ffmpeg 6.1 then outlasted a restart of the encoder or of the origin, a takeover, and a gateway that was killed or frozen in mid-show (8 of 8 runs).
+But it quit when its gateway failed while the encoder was away (3 of 3), because an answer that has begun cannot come from the other gateway. An outside test then showed that nginx had no old copy to give it while neither gateway answered, so that it quit even with that flag.
+It also lost a second at a frozen gateway, and of two versions of ffmpeg 6 only one was kept waiting. The old fault has a way out, and the new one had none.
 
 **Test.** TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway, and TestAnImpatientFFmpegOutlastsARestartOfTheEncoder with ffmpeg. TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache is expected to fail.
 

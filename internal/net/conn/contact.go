@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"umbra/internal/net/card"
+	"umbra/internal/net/invite"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 )
@@ -22,9 +23,10 @@ func (t *Table) InScope(addr netip.AddrPort) bool {
 
 // mayBeDeviceAtHome reports whether a stranger could have guessed the address to get at something behind the node's own router.
 // In IPv6 such devices have public addresses. A link that leads into that network opens it, as a private link opens private addresses.
+// A relay's usual port is no device's, and in a network with only IPv6 it is the only way to a relay there.
 func (t *Table) mayBeDeviceAtHome(addr netip.AddrPort) bool {
 	host := addr.Addr().Unmap()
-	if host.Is4() || wire.ScopeOf(host) != wire.Public || card.Harmless(addr) || slices.Contains(t.entries, addr) {
+	if host.Is4() || wire.ScopeOf(host) != wire.Public || card.Harmless(addr) || addr.Port() == invite.UsualPort || slices.Contains(t.entries, addr) {
 		return false
 	}
 	network := wire.HostOf(host)

@@ -10,7 +10,7 @@ import (
 
 var (
 	homeNetwork = netip.MustParsePrefix("2001:db8:1:1::/64")
-	printer     = netip.MustParseAddrPort("[2001:db8:1:1::2]:7400")
+	printer     = netip.MustParseAddrPort("[2001:db8:1:1::2]:9100")
 	farServer   = netip.MustParseAddrPort("[2001:db8:9::2]:443")
 )
 
@@ -26,11 +26,12 @@ func TestNoPeerCanSteerAViewerIntoItsOwnIPv6Network(t *testing.T) {
 	unseen.AtHome = homeNetwork.Contains
 	for name, table := range map[string]*Table{"seen there": seenAtHome(), "seen only over IPv4": unseen} {
 		for addr, allowed := range map[string]bool{
-			printer.String():                          false,
-			"[2001:db8:1:1:211:22ff:fe33:4455]:7400":  false,
-			"[2001:db8:1:1:8d3c:51a7:e2b9:64f1]:22":   false,
-			"[2001:db8:1:1:8d3c:51a7:e2b9:64f1]:7400": true,
-			farServer.String():                        true,
+			printer.String():                           false,
+			"[2001:db8:1:1:211:22ff:fe33:4455]:9100":   false,
+			"[2001:db8:1:1:8d3c:51a7:e2b9:64f1]:22":    false,
+			"[2001:db8:1:1:8d3c:51a7:e2b9:64f1]:41000": true,
+			"[2001:db8:1:1::2]:7400":                   true, // a relay
+			farServer.String():                         true,
 		} {
 			if table.MayContact(netip.MustParseAddrPort(addr)) != allowed {
 				t.Errorf("%s: %s is allowed: %v", name, addr, !allowed)
