@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"umbra/internal/net/card"
-	"umbra/internal/net/invite"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 )
@@ -26,7 +25,7 @@ func (t *Table) InScope(addr netip.AddrPort) bool {
 // A relay's usual port is no device's, and in a network with only IPv6 it is the only way to a relay there.
 func (t *Table) mayBeDeviceAtHome(addr netip.AddrPort) bool {
 	host := addr.Addr().Unmap()
-	if host.Is4() || wire.ScopeOf(host) != wire.Public || card.Harmless(addr) || addr.Port() == invite.UsualPort || slices.Contains(t.entries, addr) {
+	if host.Is4() || wire.ScopeOf(host) != wire.Public || card.Harmless(addr) || addr.Port() == wire.UsualPort || slices.Contains(t.entries, addr) {
 		return false
 	}
 	network := wire.HostOf(host)

@@ -14,6 +14,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"umbra/internal/net/wire"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	checksumBytes = 2
 
 	// UsualPort is the UDP port that origins and relays try first, so that firewall rules and links can name it.
-	UsualPort = 7400
+	UsualPort = wire.UsualPort
 
 	// MaxOrigins, MaxEntries and MaxKeepers bound the addresses in one link.
 	MaxOrigins = 8

@@ -2,6 +2,9 @@ package wire
 
 import "net/netip"
 
+// UsualPort is where an origin or a relay listens unless it is told otherwise.
+const UsualPort = 7400
+
 // Scope is how far an address reaches.
 type Scope uint8
 
