@@ -1,12 +1,18 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/unit"
 	"umbra/lab/knownbug"
 )
@@ -45,6 +51,44 @@ func TestALastHolderWhoseLineIsFullGivesTheFileLater(t *testing.T) {
 		_, failures := h.get(f, 10*time.Minute)
 		knownbug.Open(t, "A download fails if the last holder's line is so full that none of its packets arrives for 20 s.", errors.Join(failures...))
 		<-done
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestTwoSlowHostsCannotHoldEveryTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHolders(t, 1, 0)
+		h.add(1, store.PieceBytes)
+		fetchPiece := func(ctx context.Context, f *Fetcher) error {
+			return rpc.Get.Use(ctx, f.Endpoint, h.all[0].contact, rpc.PieceRef{Shelf: h.items[0].Entry.Shelves[0].ID}, func(piece rpc.PieceStream) error {
+				_, err := io.Copy(io.Discard, piece.Bytes)
+				return err
+			})
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var fetching sync.WaitGroup
+		for range 2 {
+			slow, _ := h.fetcher(200 * unit.Kbps)
+			for range 24 {
+				fetching.Go(func() {
+					for ctx.Err() == nil {
+						fetchPiece(ctx, slow)
+					}
+				})
+			}
+		}
+		time.Sleep(10 * time.Second)
+		honest, _ := h.fetcher(0)
+		began := time.Now()
+		err := fetchPiece(ctx, honest)
+		if err != nil && !errors.Is(err, rpc.ErrBusy) {
+			t.Error(err)
+		} else if took := time.Since(began); err == nil && took > 5*time.Second {
+			err = fmt.Errorf("one piece took %v", took)
+		}
+		stop()
+		fetching.Wait()
+		knownbug.Open(t, "Two hosts that fetch very slowly can hold all of a keeper's transfers, so that honest fetchers wait or fail.", err)
 		time.Sleep(time.Minute)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/crc32"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,8 @@ type connectionLimit struct {
 	newConnections *unit.Limiter
 	mu             sync.Mutex
 	hosts          map[netip.Prefix]*hostUsage
-	total, tcp     int
+	places         []*place // of the QUIC connections, the oldest first
+	tcp            int
 	handshakes     *unit.Limiter
 	// handshakesOf outlasts a host's connections. Hosts share its places by a hash, so that it cannot grow.
 	handshakesOf map[byte]*hostPace
@@ -75,14 +77,32 @@ func (d *connectionLimit) mayShakeHands(now time.Time, host netip.Prefix, furthe
 	return own.most.Allow(now) && takes(d.handshakes) && takes(further)
 }
 
-// hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
+// hostUsage is one host's connections.
 type hostUsage struct {
 	limit            *connectionLimit
 	connections, tcp int      // guarded by limit.mu
 	shares           sync.Map // by method, the slots that the host may hold
 }
 
-type hostUsageKey struct{}
+// place is one QUIC connection's. It is in that connection's context, under placeKey.
+type place struct {
+	*hostUsage
+	host netip.Prefix
+
+	// Guarded by limit.mu.
+	conn    Conn // nil until the handshake has ended
+	origins bool // it is an origin's, and so gives way to nobody
+}
+
+// occupy notes the connection whose handshake has ended, and reports whether the place is still its own.
+func (p *place) occupy(conn Conn, origins bool) bool {
+	p.limit.mu.Lock()
+	defer p.limit.mu.Unlock()
+	p.conn, p.origins = conn, origins
+	return slices.Contains(p.limit.places, p)
+}
+
+type placeKey struct{}
 
 func (v *hostUsage) share(method byte, slots int) chan struct{} {
 	share, _ := v.shares.LoadOrStore(method, make(chan struct{}, slots))
@@ -94,7 +114,7 @@ func (v *hostUsage) share(method byte, slots int) chan struct{} {
 func (v *hostUsage) flag() byte {
 	v.limit.mu.Lock()
 	defer v.limit.mu.Unlock()
-	if v.limit.total > maxInbound/4 || v.connections > maxInboundPerHost/4 {
+	if len(v.limit.places) > maxInbound/4 || v.connections > maxInboundPerHost/4 {
 		return crowdedFlag
 	}
 	return 0
@@ -108,18 +128,52 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 	if v == nil {
 		v = &hostUsage{limit: d}
 	}
-	if !quicPlaces.Admits(d.total, v.connections) || !d.mayShakeHands(task.Now(ctx), host, d.newConnections) {
+	taken, yielding := len(d.places), d.yieldingTo(v)
+	if yielding != nil {
+		taken--
+	}
+	if !quicPlaces.Admits(taken, v.connections) || !d.mayShakeHands(task.Now(ctx), host, d.newConnections) {
 		return nil, ErrBusy
 	}
-	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1
+	if yielding != nil {
+		if d.free(yielding); yielding.conn != nil {
+			task.Go(ctx, yielding.conn.Close)
+		}
+	}
+	p := &place{hostUsage: v, host: host}
+	d.hosts[host], d.places, v.connections = v, append(d.places, p), v.connections+1
 	task.AfterFunc(ctx, func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.total, v.connections = d.total-1, v.connections-1; v.connections == 0 {
-			delete(d.hosts, host)
-		}
+		d.free(p)
 	})
-	return context.WithValue(ctx, hostUsageKey{}, v), nil
+	return context.WithValue(ctx, placeKey{}, p), nil
+}
+
+// yieldingTo returns the place that a host may take over if all are in use, or nil. It is the newest of the host with the most,
+// if that would still have as many as the newcomer. So a host never loses its last. The caller holds mu.
+func (d *connectionLimit) yieldingTo(newcomer *hostUsage) (yielding *place) {
+	if len(d.places) < maxInbound {
+		return nil
+	}
+	most := newcomer.connections + 2
+	for _, p := range d.places {
+		if p.connections >= most && !p.origins {
+			yielding, most = p, p.connections
+		}
+	}
+	return yielding
+}
+
+// free ends a place, unless that has been done. The caller holds mu.
+func (d *connectionLimit) free(p *place) {
+	i := slices.Index(d.places, p)
+	if i < 0 {
+		return
+	}
+	if d.places, p.connections = slices.Delete(d.places, i, i+1), p.connections-1; p.connections == 0 {
+		delete(d.hosts, p.host)
+	}
 }
 
 // admitTCP counts a TCP connection until leave is called. It returns nil if there is no room, or the host has no QUIC connection.

@@ -2,15 +2,20 @@ package rpc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"net/netip"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quic-go/quic-go"
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
+
+	"umbra/internal/net/identity"
+	"umbra/lab/memnet"
 )
 
 func TestInboundConnectionsAreLimitedUntilTheyClose(t *testing.T) {
@@ -28,20 +33,19 @@ func TestInboundConnectionsAreLimitedUntilTheyClose(t *testing.T) {
 			}
 			return count
 		}
-		total := admitted(1)
-		if total != maxInboundPerHost {
-			t.Errorf("one host got %d connections", total)
+		if count := admitted(1); count != maxInboundPerHost {
+			t.Errorf("one host got %d connections", count)
 		}
 		for host := range byte(20) {
-			total += admitted(2 + host)
+			admitted(2 + host)
 		}
-		if total != maxInbound {
-			t.Errorf("all got %d connections", total)
+		if len(d.places) != maxInbound {
+			t.Errorf("all have %d connections", len(d.places))
 		}
 		leave()
 		synctest.Wait()
-		if d.total != 0 || len(d.hosts) != 0 {
-			t.Errorf("%d connections of %d hosts are still counted", d.total, len(d.hosts))
+		if len(d.places) != 0 || len(d.hosts) != 0 {
+			t.Errorf("%d connections of %d hosts are still counted", len(d.places), len(d.hosts))
 		}
 	})
 }
@@ -112,21 +116,60 @@ func (d *connectionLimit) letsIn(ctx context.Context, host byte) bool {
 
 func TestEighteenHostsCannotHoldEveryConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &connectionLimit{hosts: map[netip.Prefix]*hostUsage{}}
-		for host := range byte(18) {
-			if !d.letsIn(t.Context(), host) {
-				t.Fatalf("%d hosts are enough to hold every connection", host)
+		var network memnet.Network
+		endpointOn := func(host *memnet.Host, key ed25519.PrivateKey, broadcast identity.Key) *Endpoint {
+			transport := &quic.Transport{Conn: host}
+			e, err := NewEndpoint(Config{Socket: QUIC{Transport: transport}, Key: key, Broadcast: broadcast})
+			if err != nil {
+				t.Fatal(err)
 			}
-			for range maxInbound {
-				d.letsIn(t.Context(), host)
+			t.Cleanup(func() { e.Close(); transport.Close() })
+			return e
+		}
+		_, originKey, _ := ed25519.GenerateKey(nil)
+		_, otherKey, _ := ed25519.GenerateKey(nil)
+		broadcast, keeper := identity.KeyOf(originKey), network.Add(0, 0)
+		serve, err := endpointOn(keeper, otherKey, broadcast).Listen(NewMux(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var serving sync.WaitGroup
+		serving.Go(func() { serve(t.Context()) })
+		t.Cleanup(serving.Wait)
+		// hold opens up to so many connections from a new host.
+		hold := func(key ed25519.PrivateKey, most int) (conns []Conn) {
+			e := endpointOn(network.Add(0, 0), key, broadcast)
+			for range most {
+				conn, err := e.Socket.Dial(t.Context(), e.self, Contact{Addr: keeper.Addr})
+				if err != nil {
+					break
+				}
+				conns = append(conns, conn)
 			}
+			time.Sleep(100 * time.Millisecond)
+			return conns
 		}
-		time.Sleep(time.Minute)
-		var seen error
-		if !d.letsIn(t.Context(), 100) {
-			seen = fmt.Errorf("a host with no connection is refused while 18 hold %d", d.total)
+		stillOpen := func(conns []Conn) int {
+			return len(slices.DeleteFunc(slices.Clone(conns), func(c Conn) bool { return c.Context().Err() != nil }))
 		}
-		knownbug.Open(t, "Eighteen hosts together can hold all of a keeper's connections, so that honest fetchers wait or fail.", seen)
+		const origins = 6
+		hosts := [][]Conn{hold(originKey, origins)}
+		for range 18 {
+			hosts = append(hosts, hold(otherKey, maxInbound))
+		}
+		for len(hosts) <= maxInbound-origins {
+			conns := hold(otherKey, 1)
+			if len(conns) == 0 {
+				t.Fatalf("a host with no connection is refused beside %d others", len(hosts))
+			}
+			hosts = append(hosts, conns)
+		}
+		if open := stillOpen(slices.Concat(hosts...)); open != maxInbound || len(hold(otherKey, 1)) > 0 {
+			t.Errorf("%d connections are open, or another is let in", open)
+		}
+		if stillOpen(hosts[0]) != origins || slices.ContainsFunc(hosts, func(conns []Conn) bool { return stillOpen(conns) == 0 }) {
+			t.Error("the origin has lost a connection, or a host its last")
+		}
 	})
 }
 

@@ -79,7 +79,11 @@ func (mux *Mux) serveConn(ctx context.Context, conn Conn, e *Endpoint) {
 	defer calls.Wait()
 	defer task.AfterFunc(ctx, conn.Close)()
 	env := task.Of(ctx)
-	usage := conn.Context().Value(hostUsageKey{}).(*hostUsage)
+	place := conn.Context().Value(placeKey{}).(*place)
+	if !place.occupy(conn, conn.Peer().Key == e.Broadcast) {
+		return
+	}
+	usage := place.hostUsage
 	var active atomic.Int32
 	for {
 		waiting, cancel := task.WithTimeout(conn.Context(), maxQuiet)
