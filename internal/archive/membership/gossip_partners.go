@@ -51,6 +51,7 @@ func (g *Gossip) partners() []rpc.Contact {
 			silent = append(silent, rpc.To(k))
 		}
 	}
+	silent = append(silent, g.node.Roster.Former()...)
 	linked := g.node.Network.LinkKeepers()
 	if g.node.Freshness.alone() || len(present) == 0 {
 		// Only the first few may find a free slot, so the order is random too.

@@ -58,3 +58,28 @@ func TestASmallGroupCallsASilentKeeperInEveryRound(t *testing.T) {
 		}
 	}
 }
+
+// All keepers were off for three days. Two pairs of them have met, and each has forgotten the other.
+func TestKeepersThatWereForgottenAfterALongBreakAreStillSoughtForADay(t *testing.T) {
+	before, saved := newRoster(), time.Unix(1e9, 0)
+	met, missed := recordOf(1, 1, 1, 10), recordOf(2, 2, 1, 10)
+	before.Add(0, met, 0)
+	before.Add(0, missed, 0)
+	n := &Node{Config: Config{Tick: DefaultTick}, Network: rpc.NewNetwork(invite.Link{}), Roster: newRoster()}
+	n.Gossip.node, n.Freshness.node = n, n
+	if err := n.Roster.Load(0, saved.Add(3*MinMemory), before.Save(0, saved)); err != nil {
+		t.Fatal(err)
+	}
+	n.Roster.Reached(0, met.Key)
+	sought := func(now time.Duration) bool {
+		n.Roster.Reached(now, met.Key)
+		n.Roster.Expire(now)
+		return slices.Contains(n.Gossip.partners(), rpc.To(&missed.Keeper))
+	}
+	if !sought(0) || n.Roster.Len() != 1 {
+		t.Error("the keeper is not sought, or still counts")
+	}
+	if sought(MinMemory) {
+		t.Error("the keeper is sought for good")
+	}
+}

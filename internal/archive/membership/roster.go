@@ -44,6 +44,13 @@ type Roster struct {
 	members map[tag]*member
 	list    []*member // the same, in an order that depends on nothing but what the roster was told
 	bytes   int
+	former  []formerKeeper // the earliest to be forgotten first
+}
+
+// formerKeeper is where a keeper was that has been forgotten. It may have been off only for as long as this peer was.
+type formerKeeper struct {
+	rpc.Contact
+	until time.Duration
 }
 
 // tag is the start of a key. Of two keys with one tag, the first is kept.
@@ -188,10 +195,25 @@ func (r *Roster) Expire(now time.Duration) {
 	defer r.mu.Unlock()
 	for _, m := range slices.Backward(r.list) {
 		maps.DeleteFunc(m.hints, func(_ store.ShortID, until time.Duration) bool { return until <= now })
-		if forgotten(m.record, now-m.heard) {
-			r.remove(m)
+		if !forgotten(m.record, now-m.heard) {
+			continue
+		}
+		if r.remove(m); m.record.Open && len(r.former) < rpc.MaxKeepers {
+			r.former = append(r.former, formerKeeper{rpc.To(&m.record.Keeper), now + MinMemory})
 		}
 	}
+	r.former = slices.DeleteFunc(r.former, func(k formerKeeper) bool { return k.until <= now || r.members[tagOf(k.Key)] != nil })
+}
+
+// Former returns the keepers that were forgotten within the last MinMemory. If all keepers were off for long, the
+// first two that meet forget the rest. Without these addresses, such groups might never find each other again.
+func (r *Roster) Former() (contacts []rpc.Contact) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, k := range r.former {
+		contacts = append(contacts, k.Contact)
+	}
+	return contacts
 }
 
 // Reached notes that the keeper answered at its address.

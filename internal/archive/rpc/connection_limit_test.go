@@ -108,12 +108,6 @@ func TestTenHostsCannotHoldEveryConnection(t *testing.T) {
 	})
 }
 
-// letsIn reports whether a host may open a connection, which lasts until ctx ends.
-func (d *connectionLimit) letsIn(ctx context.Context, host byte) bool {
-	_, err := d.admit(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 1))
-	return err == nil
-}
-
 func TestEighteenHostsCannotHoldEveryConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memnet.Network
