@@ -124,3 +124,31 @@ func TestAKeeperBehindAFullConeCounts(t *testing.T) {
 	origin, _, _ := withKeeperBehindRouter(t)
 	eventually(t, "three hosts", func() bool { return takersAt(origin).Hosts == 3 })
 }
+
+// Its last record has no mark, as one of an earlier release has none. With only the origin to call it, a filter and a full cone look the same.
+func TestAKeeperWhoseRouterWasNeverTriedIsNotTrustedForLackOfASecondCaller(t *testing.T) {
+	if !inOwnNetworkWithNAT(t) {
+		return
+	}
+	origin := startOrigin(t)
+	k := startKeeper(t, origin.Link, "--listen", behindRouter+":"+routersPort)
+	eventually(t, "the keeper to count", func() bool { return takersAt(origin).Hosts == 1 })
+	k.stop()
+	byAddress.install(t)
+	k.startAgain()
+	eventually(t, "the origin to stop counting it", func() bool { return takersAt(origin).Unreachable == 1 })
+}
+
+// With three other keepers, all who test it are known by their IPv4 addresses.
+func TestAKeeperThatIsOpenOnlyInIPv6CountsAmongKeepersWithBothFamilies(t *testing.T) {
+	if !inOwnNetworkWithNAT(t) {
+		return
+	}
+	origin, _, _ := inBothFamilies(t, ":0")
+	shell(t, `nft "table ip carrier { chain arrive { type filter hook input priority 0; udp dport %s ct state new drop; }; }"`, routersPort)
+	k := startKeeper(t, origin.Link, "--listen", ":"+routersPort)
+	eventually(t, "four hosts", func() bool { return takersAt(origin).Hosts == 4 && k.keeping().Keepers == 4 })
+	k.stop()
+	k = k.startAgain()
+	eventually(t, "the keeper to pass its test again", func() bool { return k.keeping().Keeper.Reachable })
+}

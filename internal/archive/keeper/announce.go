@@ -32,7 +32,8 @@ type self struct {
 	addr               netip.AddrPort
 	otherAddr          netip.AddrPort
 	open, tested       bool
-	filtered           bool // see filtersByAddress
+	filtered           bool           // see judgeRouter
+	routerPassedAt     netip.AddrPort // in this run; only testReachability uses it
 	proof              openProof
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 

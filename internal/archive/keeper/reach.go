@@ -36,28 +36,49 @@ func (k *Keeper) testReachability(ctx context.Context) {
 			k.Sleep(ctx, 0.5)
 			continue
 		}
-		other, crowded := k.otherAddr(ctx, verdict.Observed.Addr())
-		filtered, announced := false, false
-		if verdict.Reached {
-			filtered, announced = k.tryRouterWhileServing(ctx, verdict, other, by)
+		other, otherBy, crowded := k.otherAddr(ctx, verdict.Observed.Addr())
+		if !verdict.Reached && other.Port() != 0 && otherBy.Addr.IsValid() { // it is open only in the other family, as on a DS-Lite line
+			verdict, by, other = rpc.ProbeReply{Observed: other, Reached: true}, otherBy, netip.AddrPortFrom(verdict.Observed.Addr(), 0)
 		}
-		changed := k.self.noteReach(verdict, other, filtered) || announced
-		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached && !crowded && !filtered {
+		var router routerVerdict
+		var announced bool
+		if verdict.Reached {
+			router, announced = k.tryRouterWhileServing(ctx, verdict, other, by)
+		}
+		changed := k.self.noteReach(verdict, other, router.filtered) || announced
+		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached && !crowded && router == (routerVerdict{}) {
 			due = k.Now() + retestTicks*k.Tick
 		}
 		if changed {
 			k.announceNow(ctx)
-		} else {
+		}
+		if router.guessed {
+			k.awaitRetry(ctx, func() bool {
+				now := k.Gossip.Observed().Addr
+				moved := changed && now != seen[now.Addr().Is4()]
+				return moved || len(k.callersFromOutside(verdict.Observed.Addr(), by)) > router.callers
+			})
+			due = 0
+		} else if !changed {
 			k.Sleep(ctx, retryTicks) // peers that disagree on the address must not keep it testing
 		}
 	}
 }
 
-// tryRouterWhileServing is filtersByAddress, which can take some seconds. A keeper that others already know
+// awaitRetry waits for retryTicks, or until there is a reason to test sooner.
+func (k *Keeper) awaitRetry(ctx context.Context, sooner func() bool) {
+	for until := k.Now() + retryTicks*k.Tick; k.Now() < until && task.Sleep(ctx, k.Tick/3); {
+		if sooner() {
+			return
+		}
+	}
+}
+
+// tryRouterWhileServing is judgeRouter, which can take some seconds. A keeper that others already know
 // announces itself meanwhile, so that fetchers find it if it has moved.
-func (k *Keeper) tryRouterWhileServing(ctx context.Context, verdict rpc.ProbeReply, other netip.AddrPort, by rpc.Contact) (filtered, announced bool) {
+func (k *Keeper) tryRouterWhileServing(ctx context.Context, verdict rpc.ProbeReply, other netip.AddrPort, by rpc.Contact) (router routerVerdict, announced bool) {
 	if k.Roster.Record(k.Self) == nil || k.Endpoint.Socket.Port() == 0 {
-		return k.filtersByAddress(ctx, verdict.Observed, by), false
+		return k.judgeRouter(ctx, verdict.Observed, by), false
 	}
 	trying, tried := context.WithCancel(ctx)
 	meanwhile := task.NewGroup(ctx)
@@ -66,10 +87,10 @@ func (k *Keeper) tryRouterWhileServing(ctx context.Context, verdict rpc.ProbeRep
 			k.announceNow(trying)
 		}
 	})
-	filtered = k.filtersByAddress(ctx, verdict.Observed, by)
+	router = k.judgeRouter(ctx, verdict.Observed, by)
 	tried()
 	meanwhile.Wait()
-	return filtered, announced
+	return router, announced
 }
 
 // probe asks other peers to connect to this keeper. One success is enough, and IPv4 is preferred because
@@ -114,8 +135,8 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 }
 
 // otherAddr asks peers where they see this keeper in the address family that it is not known by, and whether it is open there.
-// If none answers, it gives the last record's, unless the keeper has moved. crowded says that none did because they were busy.
-func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.AddrPort, crowded bool) {
+// by is the one that answered. If none does, it gives the last record's, unless the keeper has moved. crowded says that none did because they were busy.
+func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.AddrPort, by rpc.Contact, crowded bool) {
 	if last := k.Roster.Record(k.Self); last != nil && (last.Addr.Addr() == known || last.OtherAddr.Addr() == known) {
 		other = last.InOtherFamily(known)
 	}
@@ -137,12 +158,12 @@ func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.A
 		if busy = busy || errors.Is(err, rpc.ErrBusy); err != nil || !k.mayBeAt(reply.Observed) || reply.Observed.Addr().Is4() == known.Is4() {
 			return false
 		}
-		if other, answered = reply.Observed, true; !reply.Reached {
+		if other, by, answered = reply.Observed, peer, true; !reply.Reached {
 			other = netip.AddrPortFrom(other.Addr(), 0)
 		}
 		return true
 	})
-	return other, busy && !answered
+	return other, by, busy && !answered
 }
 
 func (k *Keeper) mayBeAt(addr netip.AddrPort) bool {

@@ -18,24 +18,37 @@ import (
 // busyTicks is how long a peer is asked again if it has too many tests in hand.
 const busyTicks = 3
 
-// filtersByAddress reports whether the router in front of an address that has passed the test of reach may still keep strangers out.
+// routerVerdict is zero for a router that lets strangers in.
+type routerVerdict struct {
+	filtered bool
+	guessed  bool // no peer could tell, so it is soon tried again
+	callers  int  // how many there were, if it is a guess
+}
+
+// judgeRouter finds out whether the router in front of an address that has passed the test of reach may still keep strangers out.
 // by is the peer that made that test.
-func (k *Keeper) filtersByAddress(ctx context.Context, own netip.AddrPort, by rpc.Contact) bool {
+func (k *Keeper) judgeRouter(ctx context.Context, own netip.AddrPort, by rpc.Contact) routerVerdict {
 	me := placement.Keeper{Addr: own, Machine: k.Machine}
 	if k.Endpoint.Socket.Port() == 0 || !k.Network.Counts(own) || k.Policy(false).BesideOrigin(&me) || k.self.provenAt(k.Node, own) {
-		return false // there is no router, or its kind makes no difference
+		return routerVerdict{} // there is no router, or its kind makes no difference
 	}
 	callers := k.callersFromOutside(own.Addr(), by)
 	for i, caller := range callers {
 		filters, err := k.tryRouter(ctx, own, caller, slices.Delete(slices.Clone(callers), i, i+1))
-		if err == nil {
-			return filters
-		}
-		if k.Log.Debug("the router could not be tried", "peer", caller.Key, "err", err); errors.Is(err, errNoSecondCaller) {
-			break
+		switch {
+		case errors.Is(err, errNoSecondCaller): // a record that lacks the mark may be an earlier release's, which made no test
+			return routerVerdict{filtered: k.self.routerPassedAt != own, guessed: true, callers: len(callers)}
+		case err != nil:
+			k.Log.Debug("the router could not be tried", "peer", caller.Key, "err", err)
+		case filters:
+			k.self.routerPassedAt = netip.AddrPort{}
+			return routerVerdict{filtered: true}
+		default:
+			k.self.routerPassedAt = own
+			return routerVerdict{}
 		}
 	}
-	return k.lastFiltered(own)
+	return routerVerdict{filtered: k.lastFiltered(own), guessed: true, callers: len(callers)}
 }
 
 // lastFiltered is the answer that stands until an address's router has been tried. A new address is not trusted.
@@ -63,7 +76,8 @@ func (k *Keeper) callersFromOutside(own netip.Addr, first rpc.Contact) (callers 
 	for _, peer := range peers {
 		addr := peer.Addr.Addr()
 		known := slices.ContainsFunc(callers, func(c rpc.Contact) bool { return c.Addr.Addr() == addr })
-		if len(callers) <= proberCount && peer.Addr.Port() != 0 && addr.Is4() == own.Is4() && !placement.SameNetwork(addr, own) && !known {
+		if len(callers) <= proberCount && peer.Addr.Port() != 0 && addr.Is4() == own.Is4() && !placement.SameNetwork(addr, own) && !known &&
+			k.Endpoint.HasRoute(peer.Addr) { // a spare port knows no NAT64, and its failure would pass for a firewall's
 			callers = append(callers, peer)
 		}
 	}
@@ -86,6 +100,15 @@ func (k *Keeper) tryRouter(ctx context.Context, own netip.AddrPort, caller rpc.C
 	if err != nil || !back.Reached {
 		return false, err // writing to the caller opens nothing, so the keeper's own port was opened for everybody
 	}
+	noVerdict := errNoSecondCaller
+	for _, other := range others {
+		if second, err := k.calledBack(ctx, k.Endpoint, own, other, back.Observed.Port()); err == nil && second.Reached {
+			return false, nil // the router is a full cone, or there is none
+		} else if err == nil {
+			noVerdict = nil
+			break
+		}
+	}
 	unused, closeUnused, err := k.listenOnSparePort(ctx)
 	if err != nil {
 		return false, err
@@ -94,12 +117,7 @@ func (k *Keeper) tryRouter(ctx context.Context, own netip.AddrPort, caller rpc.C
 	if unasked, err := k.calledBack(ctx, k.Endpoint, own, caller, unused.Socket.Port()); err != nil || unasked.Reached {
 		return false, err // nothing filters
 	}
-	for _, other := range others {
-		if second, err := k.calledBack(ctx, k.Endpoint, own, other, back.Observed.Port()); err == nil {
-			return !second.Reached, nil
-		}
-	}
-	return false, errNoSecondCaller
+	return true, noVerdict
 }
 
 // calledBack has a peer call a port of this keeper, or the one that it is asked from if that is zero.
