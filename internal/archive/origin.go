@@ -133,6 +133,9 @@ func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }
 // Uploading is that of registrar.Feed. It never blocks.
 func (o *Origin) Uploading() bool { return o.feed.Uploading() }
 
+// KeepsUp is that of registrar.Feed. It never blocks.
+func (o *Origin) KeepsUp() bool { return o.feed.KeepsUp() }
+
 // SetActing says whether the origin acts, or stands by for another. It never blocks.
 func (o *Origin) SetActing(acting bool) {
 	o.dutyMu.Lock()

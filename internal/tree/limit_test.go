@@ -1,7 +1,6 @@
 package tree_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
-	"umbra/lab/knownbug"
 )
 
 // expectWithin fails if the host sends more than the limit in any second of the next five. step runs every 10 ms.
@@ -120,11 +118,7 @@ func TestARushDoesNotPushAFullOriginOverItsUpload(t *testing.T) {
 	if most := busiestSecond(0); most > limit {
 		t.Fatalf("with no rush it sent %d bytes in a second, and may send %d", most, limit)
 	}
-	var seen error
-	if most := busiestSecond(20); most > limit*5/4 {
-		t.Errorf("it sent %d bytes in a second, so its answers to strangers have no bound", most)
-	} else if most > limit {
-		seen = fmt.Errorf("it sent %d bytes in a second, and may send %d", most, limit)
+	if most := busiestSecond(20); most > limit {
+		t.Errorf("it sent %d bytes in a second, and may send %d", most, limit)
 	}
-	knownbug.Open(t, "An origin's messages never wait for its `--upload`, so a sudden rush can push a second over it.", seen)
 }

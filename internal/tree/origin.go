@@ -334,7 +334,10 @@ func (*Origin) Parent() identity.ID { return identity.ID{} }
 func (o *Origin) SpareRate() unit.Rate { return o.down.ArchiveShare(o.node.Uplink.Capacity()) }
 
 // SetArchiving says whether seconds that wait on the origin's disk are being sent to keepers. They then get upload that no child needs.
-func (o *Origin) SetArchiving(archiving bool) { o.node.Archiving = archiving }
+// If the archive keeps up with the new seconds, a slot is kept for those that wait. If it does not, a joiner may be the keeper that it lacks.
+func (o *Origin) SetArchiving(uploading, keepsUp bool) {
+	o.node.Archiving, o.node.KeepsArchiveSlot = uploading, uploading && keepsUp
+}
 
 // SetKeepers gives the addresses that bulletins draw from. An empty list changes nothing.
 func (o *Origin) SetKeepers(addrs []netip.AddrPort) { o.node.SetKeepers(addrs) }

@@ -11,7 +11,7 @@ const (
 	FallingAnyway = 6 * time.Second
 	// What it is used to rises by a second in every UsedToAfter.
 	UsedToAfter = 3 * time.Second
-	// It tells the origin every TellLateEvery, for at most TellLateFor in a row. Joiners wait until LateLasts after the last word.
+	// It tells the origin every TellLateEvery, for at most TellLateFor in a row unless it is FallingAnyway late and searching. Joiners wait until LateLasts after the last word.
 	TellLateEvery = 400 * time.Millisecond
 	TellLateFor   = 20 * time.Second
 	LateLasts     = 1500 * time.Millisecond

@@ -1,7 +1,5 @@
 # A viewer that had to move drew on several peers for 10 s
 
-**This fix [was undone](../fixes-that-dealt-the-seeds-anew.md), with its tests, so the bug is open.** Only the longer memory of senders stays, with its test.
-
 **Found by** the simulator's checker, as `tree-misreported` in 3 of 500 schedules with poor lines. All three had this cause.
 
 **Cause.** A parent told a child of the small picture to go, and went on feeding it. After 2 s the child's search became one in need. Such a search takes only a candidate that brings a new slice, or does so within 0.2 s of the parent's last. The old parent always came first, and the small picture pauses for most of each second. So the child tried one sound candidate after another, and shunned each.

@@ -1,7 +1,5 @@
 # A viewer that was losing seconds stopped holding joiners back
 
-**This fix [was undone](../fixes-that-dealt-the-seeds-anew.md), with its tests, so the bug is open.**
-
 **Found by** the simulator's checker, as `lost-to-joiner`.
 
 **Causes.**

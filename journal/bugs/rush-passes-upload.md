@@ -1,7 +1,5 @@
 # A rush pushed the origin over its `--upload`
 
-**This fix [was undone](../fixes-that-dealt-the-seeds-anew.md), with its tests, so the bug is open.**
-
 **Found by** an outside check of the promises, in which a backup sent 10.92 Mbps against 10.
 
 **Cause.** Only the pacer held a declared upload. Answers were charged to it and never waited, so a burst of them was paid for in the next second, and the present one went over.

@@ -1,7 +1,5 @@
 # An origin's restart made viewers at a carrier's address give the full picture up
 
-**This fix [was undone](../fixes-that-dealt-the-seeds-anew.md), with its tests, so the bug is open.**
-
 **Found by** the simulator's checker, as `lost-to-joiner` in `--lines` 93 and 910438.
 
 **How it showed.** A viewer with 50 Mbps left a sound parent 2.5 s after the origin had quit, and stayed on the small picture while joiners got the full one.

@@ -1,7 +1,5 @@
 # A child was sent away beside a free slot, because its line stalled during its search
 
-**This fix [was undone](../fixes-that-dealt-the-seeds-anew.md), with its tests, so the bug is open.**
-
 **Found by** the simulator's checker, as `sent-away` in `long-stalls`.
 
 **Cause.** A relay gives a child 3 s to find another parent before it evicts it. The child's line stalled for 3.7 s just as that began, so it was evicted as soon as it was heard again.

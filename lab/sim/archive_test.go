@@ -145,3 +145,16 @@ func TestAFetchWaitsForTheLastHoldersNewAddress(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// The origin's line carries one copy of these 40 seconds in 6 s. The keepers pass the other two on beside the stream.
+func TestWaitingSecondsDoNotQueueBehindKeepersThatPassThemOn(t *testing.T) {
+	t.Parallel()
+	const keepersCome, limit = 40, 23
+	s := smallArchive(t, 3)
+	s.Duration, s.Stream.Mbps, s.Ingests, s.Fetches = keepersCome+35, 2, nil, nil
+	s.Crowds[0].Arrive, s.Crowds[0].Upload[0].Mbps = scenario.Fixed(keepersCome), scenario.Fixed(10)
+	r := play(t, s, Options{})
+	if took := r.Archive.LastLateS - keepersCome; took > limit || len(r.UnarchivedChunks) > 0 || r.ViolationCount > 0 {
+		t.Errorf("the backlog took %.0f s, the seconds %v still wait, and the violations are %v", took, r.UnarchivedChunks, r.Violations)
+	}
+}

@@ -28,7 +28,7 @@ const (
 	// A first flight is repeated after repeatCheck, and a later one after repeatFlight, beyond the last round trip.
 	repeatCheck, repeatFlight = 200 * time.Millisecond, 300 * time.Millisecond
 	// programCores is how many cores a program's computer has for handshakes.
-	programCores = 8
+	programCores = 6
 	// maxWindowQueue is how long the stream can wait for TCP before it is lost.
 	maxWindowQueue = time.Second
 )

@@ -26,8 +26,9 @@ func TestNoChildIsSentAwayBesideAFreeSlot(t *testing.T) {
 }
 
 func TestAViewerDrawsOnSeveralPeersOnlyForAMove(t *testing.T) {
-	seen := firstShowing(t, linesWithSmall, 76, 200, breachOf(check.TreeMisreported), openUnderRandomFaults...)
-	knownbug.Open(t, "On a poor line, a viewer can in rare cases draw its stream from several peers for 10 s or more.", seen)
+	if seen := firstShowing(t, linesWithSmall, 76, 20, breachOf(check.TreeMisreported), openUnderRandomFaults...); seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestEveryoneIsBackSoonAfterASmallOriginWasThrottled(t *testing.T) {

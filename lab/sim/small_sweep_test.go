@@ -15,7 +15,7 @@ import (
 )
 
 // openUnderRandomFaults are the violations that are known issues. Each has a test of its own that is expected to fail.
-var openUnderRandomFaults = []string{check.LostToJoiner, invariant.SentAway, NotBack, check.TreeMisreported}
+var openUnderRandomFaults = []string{check.LostToJoiner, invariant.SentAway, NotBack}
 
 // These are the seeds of the other sweeps, with the small picture on, as it is by default.
 // A violation fails the test unless it is a known issue, and so do known issues in over one schedule in thirty.

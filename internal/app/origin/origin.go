@@ -181,7 +181,7 @@ func (o *origin) makeRoot() (err error) {
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {
 			if acting := node.Acting(); acting != nil {
 				acting.SetKeepers(keepers)
-				acting.SetArchiving(keep.Uploading())
+				acting.SetArchiving(keep.Uploading(), keep.KeepsUp())
 			}
 		})
 	})

@@ -52,6 +52,7 @@ type Feed struct {
 	lost       atomic.Int64
 	end        atomic.Int64 // see NoteEnd
 	uploads    atomic.Int32 // of chunks from the spool, under way
+	keepsUp    atomic.Bool
 	played     atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
@@ -128,6 +129,9 @@ func (f *Feed) Lost() int64 { return f.lost.Load() }
 
 // Uploading reports whether chunks that wait in the spool are being sent to keepers.
 func (f *Feed) Uploading() bool { return f.uploads.Load() > 0 }
+
+// KeepsUp reports whether keepers got the last live chunk from the tree, so that no more are coming to wait in the spool.
+func (f *Feed) KeepsUp() bool { return f.keepsUp.Load() }
 
 // Chunk takes a chunk that went down the tree. It never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }

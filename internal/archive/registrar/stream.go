@@ -23,8 +23,10 @@ const (
 	maxLive = 32
 	// liveTimeout is how long the committee has to acknowledge a chunk and its entry.
 	liveTimeout = 6 * time.Second
-	// retriers is how many chunks from the spool are uploaded at once.
+	// retriers is how many chunks from the spool the origin sends the first copy of at once.
 	retriers = 4
+	// maxRetried chunks from the spool are on their way, including those that keepers are passing on.
+	maxRetried = 16
 )
 
 // stream archives chunks. Keepers that watch the broadcast already get them from the tree, so the origin
@@ -73,6 +75,7 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 	var holders []*placement.Keeper
 	if c.shown && !s.HoldsShow() {
 		round := s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item)
+		s.feed.keepsUp.Store(round.archived)
 		if holders = placement.Distinct(round.acked); round.archived {
 			return
 		}
@@ -207,34 +210,42 @@ func (t *chunkRound) answered(k *placement.Keeper) {
 }
 
 // retry deposits the spool's chunks whenever three hosts have room.
+// Keepers that relay the stream can need many seconds to pass a chunk on, so the next one starts as soon as one keeper has it.
 func (s *stream) retry(ctx context.Context) {
 	depositor := s.depositor(s.Tick)
 	group := task.NewGroup(ctx)
+	group.SetLimit(maxRetried)
 	defer group.Wait()
-	for range retriers {
+	turns := make(chan struct{}, retriers)
+	for ctx.Err() == nil && task.Send(ctx, turns, struct{}{}) {
+		endTurn := sync.OnceFunc(func() { <-turns })
+		file, ok := s.nextWaiting()
+		if !ok {
+			endTurn()
+			task.Sleep(ctx, s.Tick/12)
+			continue
+		}
 		group.Go(func() {
-			for ctx.Err() == nil {
-				file, ok := s.nextWaiting()
-				if !ok {
-					task.Sleep(ctx, s.Tick/12)
-					continue
-				}
-				switch err := s.deposit(ctx, depositor, file); {
-				case err == nil:
-					s.spool.remove(file)
-				case errors.Is(err, errOtherBroadcast):
-					s.Log.Warn("a waiting chunk is of another broadcast, so it is left alone", "file", spoolPath(file))
-					s.spool.disown(file)
-				case gone(err):
-					if s.spool.lose(file) {
-						s.Log.Error("a chunk that waited for keepers is lost, unless a keeper still has it", "chunk", file, "err", err)
-					}
-				default:
-					s.spool.postpone(file)
-					task.Sleep(ctx, s.Tick/3)
-				}
-			}
+			defer endTurn()
+			s.retryOne(ctx, depositor, file, endTurn)
 		})
+	}
+}
+
+func (s *stream) retryOne(ctx context.Context, depositor *upload.Depositor, file string, sent func()) {
+	switch err := s.deposit(ctx, depositor, file, sent); {
+	case err == nil:
+		s.spool.remove(file)
+	case errors.Is(err, errOtherBroadcast):
+		s.Log.Warn("a waiting chunk is of another broadcast, so it is left alone", "file", spoolPath(file))
+		s.spool.disown(file)
+	case gone(err):
+		if s.spool.lose(file) {
+			s.Log.Error("a chunk that waited for keepers is lost, unless a keeper still has it", "chunk", file, "err", err)
+		}
+	default:
+		s.spool.postpone(file)
+		task.Sleep(ctx, s.Tick/3)
 	}
 }
 
@@ -250,7 +261,8 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 	return s.spool.next()
 }
 
-func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file string) error {
+// deposit archives a waiting chunk. It calls sent once all its bytes have left the origin.
+func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file string, sent func()) error {
 	item, err := s.spool.read(file)
 	if err != nil {
 		return err
@@ -259,6 +271,11 @@ func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file 
 		return s.setAside(&item)
 	}
 	load := &upload.PendingShelf{Manifest: store.Describe(item.Data), Read: upload.BytesSource(item.Data)}
+	load.Progress = func(placed int64) {
+		if placed == load.Manifest.Size() {
+			sent()
+		}
+	}
 	if s.Closed() {
 		e := s.closedWith(&item, load.Manifest.ID()) // the spool may be a copy from before the chunk was archived
 		if e == nil {

@@ -110,7 +110,7 @@ func (r *Registrar) recallUnannounced() error {
 	}
 	from := r.Catalogue.Heads()
 	for log, count := range from {
-		from[log] = count - min(count, maxLive+retriers)
+		from[log] = count - min(count, maxLive+maxRetried)
 	}
 	all, _ := catalogue.Filter{}.Matcher()
 	return r.Catalogue.Search(from, all, func(signed catalogue.Signed, items []catalogue.Item) bool {

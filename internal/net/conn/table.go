@@ -333,7 +333,7 @@ func trafficOf(m wire.Message) lane.Traffic {
 	return lane.Own
 }
 
-// flush sends the packet, or drops it if it would pass the user's limit. What stays indoors takes nothing from the uplink.
+// flush sends the packet, or drops it if it would pass the user's limit or a declared upload. What stays indoors takes nothing from the uplink.
 func (t *Table) flush(now unit.Instant) {
 	t.out.Picture = t.Picture
 	if wire.IsIndoors(t.out.Addr) {

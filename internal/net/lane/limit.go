@@ -12,7 +12,7 @@ const (
 	windowCells = int64(time.Second/windowStep) + 1
 	// ownBytes of each second are left for the messages that keep a peer's own stream coming.
 	ownBytes = 3000
-	// The archive gives way once the last second has used declaredFill of a declared upload. Messages do not wait, so they need the rest.
+	// The archive gives way once the last second has used declaredFill of a declared upload. Messages cannot wait, so they need the rest.
 	declaredFill = 0.95
 )
 
@@ -62,15 +62,22 @@ func (u *Uplink) spending() *spent {
 	return u.spent
 }
 
-// Allows reports whether so many more bytes keep the last second within the user's limit.
+// Allows reports whether so many more bytes keep the last second within the user's limit, or else within a declared upload.
 func (u *Uplink) Allows(now unit.Instant, kind Traffic, bytes int) bool {
 	if u.Limit == 0 {
-		return true
+		return !u.declared || u.allowsDeclared(now, kind, bytes)
 	}
 	if kind != Own {
 		bytes += ownBytes
 	}
 	return u.spending().all.bytes(now)+bytes <= u.Limit.Bytes(time.Second)
+}
+
+// allowsDeclared holds back no Own message, since children would take that for a failure.
+// The pacer keeps the stream under a declared upload, so that waits here only after a burst.
+func (u *Uplink) allowsDeclared(now unit.Instant, kind Traffic, bytes int) bool {
+	most := u.measured.Bytes(time.Second)
+	return kind == Own || u.spending().all.bytes(now)+min(bytes, most/2) <= most // a whole slice might never fit
 }
 
 // Spend counts bytes that have been sent against the user's limit, or against a declared upload.

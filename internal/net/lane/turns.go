@@ -8,7 +8,7 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// TimedAtOnce is the most peers that have a turn together, unless the downlink is known to carry far more.
+// TimedAtOnce is the most peers that have a turn together, unless the downlink is known to carry all their bursts.
 const TimedAtOnce = 4
 
 const (
@@ -68,7 +68,7 @@ func (ts *turns) take(now unit.Instant, from wire.ConnID, rough unit.Rate) bool 
 	for _, t := range ts.held {
 		sum += t.rough
 	}
-	if len(ts.held) < maxOpenRounds/2 && togetherTop*unit.Rate(len(ts.held)+1) <= ts.spare { // no burst is faster than togetherTop
+	if len(ts.held) < maxOpenRounds/2 && min(sum, togetherTop*unit.Rate(len(ts.held)+1)) <= ts.spare { // no burst is faster than togetherTop
 		ts.held = append(ts.held, turn{from, rough, now.Add(turnLingers), false})
 		return true
 	}

@@ -63,3 +63,15 @@ func TestAServerMeasuresManyFastPeersAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Joiners' uploads are mostly a few Mbps, and each waits for its figure before it can be let in.
+func TestAnOriginMeasuresAsManyPeersAtOnceAsItsLineCarries(t *testing.T) {
+	var timer Timer
+	timer.Carries(60 * unit.Mbps)
+	for from := range wire.ConnID(12) {
+		busy := busyAfter(&timer, from, time.Duration(from)*10*ms, FirstCount, 3500*unit.Kbps)
+		if fits := from < 8; busy == fits {
+			t.Errorf("with %d others under way, busy is %v", from, busy)
+		}
+	}
+}

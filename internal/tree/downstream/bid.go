@@ -162,11 +162,12 @@ func (b *bid) hasSlot() bool {
 
 // slowMoves counts the children that were asked to make way for a successor, and have not gone in the usual time.
 // A far one is given longer, but it may well stay, so its room is not given away meanwhile.
+// It also counts the trials that have had their time and are not called off yet, as when the node wakes from a pause.
 func (b *bid) slowMoves() int {
 	if b.node.Account.Overdraft() == 0 || b.many() {
 		return 0
 	}
-	return b.count(func(ch *child) bool { return ch.lease.MovesSlowly(b.now) })
+	return b.count(func(ch *child) bool { return ch.lease.MovesSlowly(b.now) || ch.onTrial() && ch.lease.WaitsInVain(b.now) })
 }
 
 // smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.

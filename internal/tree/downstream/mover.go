@@ -174,13 +174,18 @@ func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	l, n := &ch.lease, mv.node
-	l.SetSilent(l.Silent() || ch.dormant(now))
+	fellSilent := !l.Silent() && ch.dormant(now)
+	l.SetSilent(l.Silent() || fellSilent)
 	switch {
 	case l.State() != ledger.Pressed:
 	case n.Rounds.Since(now) >= 2*tuning.SlowRound: // this node was frozen, so the child has not searched while it was fed
 		l.Extend(max(0, l.MoveTime-l.Left(now)))
+	case fellSilent:
+		l.Extend(now.Sub(ch.link.HeardAt)) // its line has stalled for that long already
 	case !mv.source.Flowing(now):
 		l.Extend(n.Rounds.Since(now)) // the child costs nothing then, and the whole tree may be waiting for the stream
+	case ch.dormant(now):
+		l.Extend(n.Rounds.Since(now)) // it is sent no stream, and cannot search while its line stalls
 	}
 	switch {
 	case l.State() == ledger.Evicted && l.Left(now) <= 0 && n.Uplink.Limit != 0 && n.Uplink.Limit < n.Rate:

@@ -171,7 +171,7 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 		if s.twin != nil {
 			other, its, due := s.twin.nextInLine(now)
 			next = min(next, due)
-			if other != nil && (ch == nil || s.twin.waited() > s.waited()) {
+			if other != nil && (ch == nil || s.twin.goesFirst(other) || !s.goesFirst(ch) && s.twin.waited() > s.waited()) {
 				first, ch, slice = s.twin, other, its
 			}
 		}
@@ -184,6 +184,12 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 		}
 		first.serve(now, ch, slice)
 	}
+}
+
+// goesFirst reports whether a child is served before those of the other picture, however long they have waited.
+// A branch of the small picture takes little upload, and its viewers have no other picture to turn to.
+func (s *sender) goesFirst(ch *child) bool {
+	return s.node.Small() && ch.rank.Size > 1 && !ch.lease.MustGo() && !ch.suspect()
 }
 
 // waited returns how far the turn of the first child in line is before the newest slice. It compares children of the two pictures, which are not equally late.

@@ -72,6 +72,8 @@ type Node struct {
 	Brimful bool
 	// Archiving says that the node is an origin which is sending keepers the seconds that wait on its disk.
 	Archiving bool
+	// KeepsArchiveSlot says that those seconds come before joiners and climbers.
+	KeepsArchiveSlot bool
 	// Favoured, unless it is zero, gets a slot however full the node is, if it has lost its parent. It is the other origin, when that has the larger upload.
 	Favoured identity.ID
 	// Quitting says that the node is handing its children over, and takes on nothing new.

@@ -85,9 +85,12 @@ func (n *Node) SafeSlots() int {
 	return slots
 }
 
+// leastKept returns how many children the ledger keeps whatever the upload. It counts those of both pictures toward MinSlots.
+func (n *Node) leastKept() int { return max(0, n.Limits.MinSlots-n.twinsChildren()) }
+
 // MostKept returns the most children that the node feeds for good, with the free room of both pictures. Only viewers that must move get that far.
 func (n *Node) MostKept() int {
-	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.safeCost()))
+	return max(n.leastKept(), n.slotsBeside(n.leftToTwin(), n.safeCost()))
 }
 
 // ForOrphans returns how many children the node offers to take, if they have lost their parents. One that is in need gets up to MostKept.
@@ -96,13 +99,13 @@ func (n *Node) ForOrphans() int {
 	if n.Small() && n.Twin.Position.Tight && !n.Conns.NAT.Open() {
 		return n.SafeSlots()
 	}
-	offered := max(n.Limits.MinSlots, n.offeredBeside(n.twinsChildren(), n.safeCost()))
+	offered := max(n.leastKept(), n.offeredBeside(n.leftToTwin(), n.safeCost()))
 	return max(offered, min(n.Account.Counted(), n.MostKept()))
 }
 
 // MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
-	return max(n.Limits.MinSlots, n.slotsBeside(n.twinsChildren(), n.Tuning.FullCost))
+	return max(n.leastKept(), n.slotsBeside(n.leftToTwin(), n.Tuning.FullCost))
 }
 
 // UpdateAccount gives the ledger the present budget, and the present cost of a child.
@@ -126,13 +129,17 @@ func (n *Node) Slots() int {
 	if n.Position.Tight || n.Small() {
 		cost = n.safeCost()
 	}
-	return max(n.Limits.MinSlots, n.allotted(cost))
+	slots := n.allotted(cost)
+	if n.KeepsArchiveSlot && slots > originKeepsFull {
+		slots--
+	}
+	return max(n.Limits.MinSlots, slots)
 }
 
 // ArchiveSlot returns the upload that seconds which wait on an origin's disk get even while slices wait: one slot, or as much
-// of it as the children leave. It is kept from no joiner, because that may be the keeper which new seconds need.
+// of it as the children leave. An origin with only two slots needs the rest to catch its children up, or its tree cannot grow.
 func (n *Node) ArchiveSlot() unit.Rate {
-	if !n.Archiving {
+	if !n.Archiving || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) <= originKeepsFull {
 		return 0
 	}
 	free := n.budget() - n.Account.Cost*unit.Rate(n.Account.Leases())

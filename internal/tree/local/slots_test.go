@@ -55,3 +55,51 @@ func TestTwinsDivideOneUpload(t *testing.T) {
 		}
 	}
 }
+
+func originTwins(upload unit.Rate) (full, small *Node) {
+	full, small = twins(upload, 0)
+	limits := OriginLimits
+	limits.MinSlots = 0
+	full.Limits, small.Limits = &OriginLimits, &limits
+	full.UpdateAccount()
+	small.UpdateAccount()
+	return full, small
+}
+
+// An orphan that the ledger cannot keep is told to go in the next round. It has then given up its search, and delays its siblings.
+func TestAnOriginTakesNoOrphanThatItsLedgerWouldSendAway(t *testing.T) {
+	for _, upload := range []unit.Rate{unit.Mbps, 3 * unit.Mbps, 6 * unit.Mbps, 20 * unit.Mbps} {
+		for _, fullFirst := range []bool{false, true} {
+			second, first := originTwins(upload)
+			if fullFirst {
+				first, second = second, first
+			}
+			feed(first, first.MostKept())
+			feed(second, max(second.MostKept(), second.ForOrphans()))
+			if !first.Account.Ledger.Fits() {
+				t.Errorf("%v does not feed %d children at %v and %d at %v", upload, first.Account.Booked(), first.Rate, second.Account.Booked(), second.Rate)
+			}
+		}
+	}
+}
+
+func TestSmallOrphansLeaveAnOriginsLastFullSlot(t *testing.T) {
+	full, small := originTwins(6 * unit.Mbps)
+	feed(small, small.MostKept())
+	if feed(full, 1); !full.Account.Ledger.Fits() {
+		t.Errorf("%d small children leave no room for the full picture", small.Account.Booked())
+	}
+	if _, small = originTwins(unit.Mbps); small.MostKept() == 0 {
+		t.Error("an origin that cannot send the full picture keeps its upload from the small one")
+	}
+}
+
+func TestWaitingSecondsLeaveASmallOriginItsUploadForCatchingUp(t *testing.T) {
+	for upload, gets := range map[unit.Rate]bool{6 * unit.Mbps: false, 8 * unit.Mbps: true} {
+		full, _ := originTwins(upload)
+		full.Archiving = true
+		if feed(full, 2); full.ArchiveSlot() > 0 != gets {
+			t.Errorf("at %v, the archive gets %v while slices wait", upload, full.ArchiveSlot())
+		}
+	}
+}

@@ -140,6 +140,15 @@ func (n *Node) twinsChildren() int {
 	return n.Twin.Account.Counted()
 }
 
+// leftToTwin returns how many of the twin's slots no orphan of this node's may have. The full picture's whole tree hangs
+// on an origin's last slot, so that stays free even while it has no child there, unless the small picture would then have none.
+func (n *Node) leftToTwin() int {
+	if full := n.Twin; n.Small() && full.offeredBeside(0, full.safeCost()) > full.Limits.MinSlots {
+		return max(n.twinsChildren(), full.Limits.MinSlots)
+	}
+	return n.twinsChildren()
+}
+
 // SpareUpload returns the upload that the children of both pictures leave.
 func (n *Node) SpareUpload() unit.Rate {
 	spare := n.Uplink.Capacity() - n.streaming()

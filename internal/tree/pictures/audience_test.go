@@ -108,7 +108,7 @@ func TestAViewerThatComesStraightBackHasItsPlace(t *testing.T) {
 // A joiner may be the keeper without which each new second has to wait too.
 func TestSecondsThatWaitForKeepersKeepNoJoinerOut(t *testing.T) {
 	a := &audience{home: newHomeUnder(t, fastLine, 10*unit.Mbps)}
-	a.origin.Full.Acting().SetArchiving(true)
+	a.origin.Full.Acting().SetArchiving(true, false)
 	for range 3 { // the fourth slot is the small picture's
 		a.join()
 	}
@@ -117,5 +117,28 @@ func TestSecondsThatWaitForKeepersKeepNoJoinerOut(t *testing.T) {
 		if s := m.Showing(a.now); s.Picture != chunk.Full || s.State != playout.Live {
 			t.Errorf("a viewer shows %+v", s)
 		}
+	}
+}
+
+func TestSecondsThatWaitComeBeforeJoinersOnceTheArchiveKeepsUp(t *testing.T) {
+	a := &audience{home: newHomeUnder(t, fastLine, 10*unit.Mbps)}
+	inFull := func() (count int) {
+		for _, m := range a.members {
+			if s := m.Showing(a.now); s.Picture == chunk.Full && s.State == playout.Live {
+				count++
+			}
+		}
+		return count
+	}
+	a.origin.Full.Acting().SetArchiving(true, true)
+	for range 3 {
+		a.join()
+	}
+	if a.run(20); inFull() != 2 {
+		t.Errorf("%d viewers have the three slots while seconds wait", inFull())
+	}
+	a.origin.Full.Acting().SetArchiving(false, true)
+	if a.run(20); inFull() != 3 {
+		t.Errorf("%d viewers have the three slots after those were archived", inFull())
 	}
 }

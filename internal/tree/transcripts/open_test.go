@@ -2,7 +2,6 @@ package transcripts
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
@@ -32,24 +31,4 @@ func TestAJoinerStartsAsSoonBelowABusyParent(t *testing.T) {
 		late = fmt.Errorf("below a busy parent, %s", got)
 	}
 	knownbug.Open(t, "Below a parent with little upload to spare, a joiner's first picture can come about a second later.", late)
-}
-
-func TestAChildsTimeToSearchDoesNotRunOutWhileItsLineStalls(t *testing.T) {
-	t.Parallel()
-	got := newNetwork(t, 0).perform(t, &datadriven.TestData{
-		Cmd: "origin", CmdArgs: []datadriven.CmdArg{{Key: "slots", Vals: []string{"1"}}},
-		Input: `ask x to=origin for=join size=3
-			run 2s
-			cut x
-			run 1s
-			ask z to=origin for=rescue size=8
-			run 3500ms
-			heal
-			run 1s show=move`,
-	})
-	var seen error
-	if strings.Contains(got, "urgently") {
-		seen = fmt.Errorf("just after the stall, %s", got)
-	}
-	knownbug.Open(t, "A viewer whose line stalls just as it is asked to move can lose its place beside a free slot.", seen)
 }

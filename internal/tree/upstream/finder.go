@@ -66,7 +66,14 @@ func (f *finder) restart(now unit.Instant, intent wire.Intent) {
 	f.backoff, f.retryAt, f.outpaced = 0, now, false
 }
 
-func (f *finder) rescue(now unit.Instant) { f.restart(now, wire.Rescue) }
+// rescue starts a search for a parent that has failed. A viewer that must move and is in need already keeps its candidates and its claim.
+func (f *finder) rescue(now unit.Instant) {
+	if f.active && f.urgent && f.intent == wire.Need {
+		f.backoff, f.retryAt = 0, now
+		return
+	}
+	f.restart(now, wire.Rescue)
+}
 
 // callOff ends a rescue at once, unless the parent has asked this node to leave.
 func (f *finder) callOff(now unit.Instant) {
@@ -308,10 +315,12 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 	n := f.u.node
 	stillFed := now.Sub(f.u.monitor.progressAt) < n.Tuning.Silence && l.feed.head > n.Store.Head()
 	closeEnough := tuning.CloseEnough
-	if f.intent == wire.Displaced { // the stream makes a round trip to a far successor, so that can never draw level with the old parent
+	// A move that the parent has asked for stays a planned one while that parent delivers, however long the search has taken.
+	planned := f.intent == wire.Displaced || f.urgent && f.u.monitor.trouble == healthy
+	if planned { // the stream makes a round trip to a far successor, so that can never draw level with the old parent
 		closeEnough += tuning.Distance(l.RTT)
 	}
-	if progress || (f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < closeEnough {
+	if progress || (planned || f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < closeEnough {
 		f.adopt(now, l)
 	}
 }

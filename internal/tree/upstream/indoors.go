@@ -40,6 +40,10 @@ func (in *indoors) Reception(now unit.Instant) building.Reception {
 		Choked: u.shortfall.choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged,
 		SlowLine: u.shortfall.proven() || u.rest.resting() && !u.rest.forgone, HasSmall: u.HearsOfSmall(),
 	}
+	// The last verdict on the line stands until more comes, but a parent that has nothing to send fills no line.
+	if l != nil && l.feed.head <= u.node.Store.Head() && now.Sub(u.shortfall.arrivedAt) > tuning.DownlinkInterval {
+		r.Strained, r.Choked = false, false
+	}
 	if tip := u.node.Store.Tip(); tip != nil {
 		r.Tip = tip.Time
 	}

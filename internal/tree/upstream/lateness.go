@@ -28,6 +28,8 @@ func (l *lateness) advance(now unit.Instant) {
 	late := u.player.Lateness(now)
 	l.usual, l.seenAt = min(late, l.usual+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
 	switch {
+	case late > tuning.FallingAnyway && u.finder.active && !u.rest.resting():
+		l.since = now // TellLateFor does not run while the viewer is losing seconds for want of a parent
 	case late < min(max(tuning.FallingAfter, l.usual+tuning.FallingBy), tuning.FallingAnyway):
 		l.since = 0
 		return

@@ -124,7 +124,10 @@ func (r *rest) ends() unit.Instant {
 // awaitsSmall reports whether the small picture has yet to make up the time that the last try cost it. Another try would leave the viewer dark.
 func (r *rest) awaitsSmall(now unit.Instant) bool {
 	small := r.u.small()
-	return small != nil && small.parent.link != nil && small.player.Lateness(now) > cutOffLate && now.Sub(r.began) < recoveredAfter
+	if small == nil || r.width == MayBeWide && !small.shortfall.strained() { // that is late for some reason further up
+		return false
+	}
+	return small.parent.link != nil && small.player.Lateness(now) > cutOffLate && now.Sub(r.began) < recoveredAfter
 }
 
 // dueForSmall is due for a viewer that can play the small picture. A mistake costs it little, and each second in which the full one fills its line may be dark.

@@ -211,7 +211,8 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		if intent == wire.Need && l.Peer.ID == u.node.Conns.OriginID {
 			m.Ticket = u.parent.ticket
 		}
-		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
+		// While the parent delivers, a trial with a peer that is behind cannot succeed, and would use up the time for a move.
+		if m.Head != 0 && (intent < wire.Rescue && (!u.finder.urgent || u.monitor.trouble == healthy) || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
 		}
 		if m.Head != 0 && u.player.TwoOrigins { // whatever the intent, the other may be in a later epoch

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tuning"
-	"umbra/lab/knownbug"
 )
 
 // newWatcher returns a viewer that has played, and whose parent has sent it all that there is. Its newest slice is so late.
@@ -39,6 +37,19 @@ func dial(u *Upstream, now unit.Instant, name byte) *link {
 	return l
 }
 
+// The old parent brings each slice first. In the small picture, most of each second then passes with no slice at all.
+func TestAViewerThatMustMoveTakesACandidateThatKeepsUp(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	u := newWatcher(now, new(sent), time.Second)
+	candidate := dial(u, now, 4)
+	u.finder.begin(now, wire.Need)
+	u.finder.urgent, u.finder.attempts = true, []attempt{{link: candidate, requests: 1, granted: now}}
+	u.finder.judgeTrial(now, candidate, u.node.Store.Tip(), false)
+	if u.parent.link != candidate {
+		t.Error("it draws the stream from both")
+	}
+}
+
 // Screens at one address give the full picture up if their line stays full while their directory is silent, as it is while the origin restarts.
 func TestALineOnWhichNothingIsSentIsNotFull(t *testing.T) {
 	now := unit.Instant(time.Hour)
@@ -48,9 +59,78 @@ func TestALineOnWhichNothingIsSentIsNotFull(t *testing.T) {
 		t.Fatal("the line is not full while the stream comes")
 	}
 	now = now.Add(tuning.SqueezedAfter)
-	var seen error
 	if r := u.indoors.Reception(now); r.Choked || r.Strained {
-		seen = errors.New("the line is still full, though the parent has nothing to send")
+		t.Error("the line is still full, though the parent has nothing to send")
 	}
-	knownbug.Open(t, "After a restart of the origin, a viewer at a carrier's address can take the silence for a full line, and stay on the small picture for half a minute or more.", seen)
+	if u.parent.link.feed.head++; !u.indoors.Reception(now).Choked {
+		t.Error("the line is not full, though nothing gets through")
+	}
+}
+
+func TestAViewerHoldsJoinersBackForAsLongAsItLacksAParent(t *testing.T) {
+	for name, c := range map[string]struct {
+		late           time.Duration
+		searches, want bool
+	}{
+		"it finds no parent":         {9 * time.Second, true, true},
+		"it is late, and loses none": {5 * time.Second, false, false},
+	} {
+		var out sent
+		now := unit.Instant(time.Hour)
+		u := newWatcher(now, &out, c.late)
+		u.finder.active = c.searches
+		for second := range 2 * tuning.TellLateFor / time.Second {
+			now, out = now.Add(time.Second), nil
+			give(u, chunk.Pos(second+1), now.Add(-c.late))
+			u.lateness.advance(now)
+		}
+		if tells := len(out) > 0 && out[0].Msg.(*wire.Ask).Late; tells != c.want {
+			t.Errorf("%s: telling the origin is %v", name, tells)
+		}
+	}
+}
+
+// An origin whose own line sags makes both pictures late, and its children take their lines for slow.
+func TestARestWaitsForTheSmallPictureOnlyIfTheLineMayHaveMadeItLate(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	u, small := newWatcher(now, new(sent), 9*time.Second), newWatcher(now, new(sent), 4*time.Second)
+	u.twin, u.node.Twin, u.rest.began = small, small.node, now
+	for _, c := range []struct {
+		width  Width
+		choked time.Duration
+		want   bool
+	}{{UnknownWidth, 0, true}, {MayBeWide, time.Second, true}, {MayBeWide, 0, false}} {
+		u.rest.width, small.shortfall.choked = c.width, c.choked
+		if got := u.rest.awaitsSmall(now); got != c.want {
+			t.Errorf("with %+v, waiting is %v", c, got)
+		}
+	}
+}
+
+// A candidate refuses if it is behind that time. It would otherwise send seconds that the viewer has, until the time for the move was over.
+func TestAViewerThatMustMoveSaysHowFarItHasGot(t *testing.T) {
+	var out sent
+	now := unit.Instant(time.Hour)
+	u := newWatcher(now, &out, time.Second)
+	candidate := dial(u, now, 4)
+	u.down.Init(u.node, u.Source())
+	u.finder.urgent = true
+	u.request(now, candidate, wire.Displaced)
+	if m := out[len(out)-1].Msg.(*wire.Attach); m.Tip != u.node.Store.Tip().Time {
+		t.Errorf("it asks with %+v", m)
+	}
+}
+
+// A parent that has told a child to go serves it last, so it may seem to fail several times in one search.
+func TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	u := newWatcher(now, new(sent), time.Second)
+	relay := openAt(netip.MustParseAddrPort("203.0.113.4:7000"))
+	relay.ID.Name = 4
+	u.finder.begin(now, wire.Need)
+	u.finder.urgent = true
+	u.finder.consider(relay)
+	if u.monitor.alarm(now, stuck); u.finder.intent != wire.Need || len(u.finder.queue) != 1 {
+		t.Errorf("it asks for %v, and has %d candidates", u.finder.intent, len(u.finder.queue))
+	}
 }

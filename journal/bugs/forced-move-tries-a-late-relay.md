@@ -1,0 +1,12 @@
+# A viewer that had to move spent its time on a relay that was behind it
+
+**Found by** the simulator's checker, as `sent-away` in TestViewersOnNarrowDownloadsNameTheirParents.
+
+**Cause.** In a planned move, a viewer says how far it has got, and a candidate that is behind refuses. A viewer that had been told to go left that out.
+So a relay that was 2 s behind granted its request, and sent it seconds that it had. That trial could not succeed. It took half of the 3 s for the search and filled the viewer's line, and the viewer was evicted.
+
+**Fix.** The viewer says how far it has got for as long as its parent still delivers.
+
+**Test.** TestAViewerThatMustMoveSaysHowFarItHasGot
+
+**Cost.** None was found.
