@@ -7,6 +7,9 @@ So a relay that was 2 s behind granted its request, and sent it seconds that it 
 
 **Fix.** The viewer says how far it has got for as long as its parent still delivers.
 
-**Test.** TestAViewerThatMustMoveSaysHowFarItHasGot
+A second `sent-away`, among 60 liars, had another cause. A parent serves a child that must go last, so it can seem to fail several times in one search.
+Each time, the viewer threw its candidates away and stopped asking as one in need. Such a viewer now keeps both.
+
+**Tests.** TestAViewerThatMustMoveSaysHowFarItHasGot and TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters
 
 **Cost.** None was found.

@@ -28,6 +28,9 @@ With both pictures, on six seeds, they lose 2,288, against 1,856 if the archive 
 
 With three keepers of 10 Mbps that come 40 s late, the backlog takes 16 s in place of 29 s.
 
+That form made an origin of 6 Mbps give the archive all that its two children left. They then stayed late, and its tree could not grow for 10 s (`recovery/random-3756`).
+So an origin with only two slots gives waiting seconds nothing extra, as TestWaitingSecondsLeaveASmallOriginItsUploadForCatchingUp shows.
+
 **Its cost.** While a backlog lasts, the origin has one place fewer for joiners. The uploads hold up to 16 chunks in memory.
 
 **What is still open.** No viewer is sent away for the archive. So in six of those nine runs, 1 to 10 seconds still wait 35 s after the faults.

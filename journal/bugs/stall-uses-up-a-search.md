@@ -9,3 +9,5 @@
 **Test.** The transcript `evict-not-for-a-stall`
 
 **Cost.** After such a stall, the relay stays overbooked for what is left of the 3 s.
+
+**A second case.** A relay notices a stall only after 1.6 s, and that time still counted. `long-stalls` showed it again. The relay now gives all of the silence back, as the transcript `evict-not-for-a-late-stall` shows.
