@@ -252,7 +252,11 @@ func (s *search) dialMore(now unit.Instant) {
 			room--
 		}
 	}
-	for ; room > 0 && len(s.queue) > 0 && len(s.attempts) < maxAttempts; room-- {
+	most := maxAttempts
+	if s.intent == wire.Need && s.u.finder.urgent { // dials that go unanswered would otherwise use up its time to move
+		most *= 2
+	}
+	for ; room > 0 && len(s.queue) > 0 && len(s.attempts) < most; room-- {
 		s.dial(now, 0)
 	}
 	if s.intent == wire.Need {
