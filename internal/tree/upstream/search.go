@@ -238,7 +238,7 @@ func (s *search) breadth() int {
 
 func (s *search) dialMore(now unit.Instant) {
 	room := 1
-	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need {
+	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need || s.intent == wire.Displaced && s.u.finder.urgent {
 		room = 2 * s.breadth()
 	}
 	if s.intent == wire.Join && s.u.node.Small() && s.u.node.Conns.NAT.Traits().Browser { // it has no picture, and each dial takes over a second
