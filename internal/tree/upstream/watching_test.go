@@ -134,3 +134,27 @@ func TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters(t *testing.T) {
 		t.Errorf("it asks for %v, and has %d candidates", u.finder.intent, len(u.finder.queue))
 	}
 }
+
+// It has 3 s. Most candidates in a full tree refuse, and those behind strict routers may never answer.
+func TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	u := newWatcher(now, new(sent), time.Second)
+	u.finder.begin(now, wire.Displaced)
+	u.finder.urgent = true
+	for name := range byte(maxCandidates) {
+		relay := openAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, 10 + name}), 7000))
+		relay.ID.Name = identity.Name(10 + name)
+		u.finder.consider(relay)
+	}
+	if u.finder.dialMore(now); len(u.finder.attempts) < 2 {
+		t.Error("it dials one at a time")
+	}
+	u.finder.intent = wire.Need
+	for range 3 {
+		now = now.Add(tuning.RedialAfter)
+		u.finder.dialMore(now)
+	}
+	if len(u.finder.queue) > 0 {
+		t.Errorf("%d candidates wait behind dials that get no answer", len(u.finder.queue))
+	}
+}
