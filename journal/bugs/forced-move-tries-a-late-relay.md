@@ -10,6 +10,10 @@ So a relay that was 2 s behind granted its request, and sent it seconds that it 
 A second `sent-away`, among 60 liars, had another cause. A parent serves a child that must go last, so it can seem to fail several times in one search.
 Each time, the viewer threw its candidates away and stopped asking as one in need. Such a viewer now keeps both.
 
-**Tests.** TestAViewerThatMustMoveSaysHowFarItHasGot and TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters
+The same test then had a `sent-away` elsewhere, twice. In one, six dials that got no answer held up twelve candidates. In the other the viewer dialled one candidate after another, and all were full.
+A viewer that must move now dials two at once, and up to twelve once it is in need.
+That scenario has `sent-away` on one of seeds 1 to 4 without any of these changes, and on none with all. So few runs prove little, and the kind stays a known issue.
 
-**Cost.** None was found.
+**Tests.** TestAViewerThatMustMoveSaysHowFarItHasGot, TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters and TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce
+
+**Cost.** A forced move can take a few more handshakes.

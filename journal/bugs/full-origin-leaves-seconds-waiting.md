@@ -42,4 +42,4 @@ So an origin with only two slots gives waiting seconds nothing extra, as TestWai
 - Keeping it only from climbers, or also from joiners while room is not short, left as many with both pictures.
 - A floor of 10% only while seconds wait left 32 in those six runs. But it takes upload that children have booked, for as long as a backlog lasts.
 
-**Tests.** TestRandomFaultSchedules no longer excuses schedule 105. TestSecondsThatWaitForKeepersKeepNoJoinerOut guards against the regression. TestWaitingSecondsDoNotQueueBehindKeepersThatPassThemOn and TestSecondsThatWaitComeBeforeJoinersOnceTheArchiveKeepsUp show the second fix. TestAFullOriginArchivesWhatWaitsOnItsDisk is expected to fail.
+**Tests.** TestRandomFaultSchedules no longer excuses schedule 105. TestSecondsThatWaitForKeepersKeepNoJoinerOut guards against the regression. TestWaitingSecondsDoNotQueueBehindKeepersThatPassThemOn and TestSecondsThatWaitComeBeforeJoinersOnceTheArchiveKeepsUp show the second fix. With one picture, none of 100 seeds leaves a backlog, so TestAFullOriginArchivesWhatWaitsOnItsDisk is now an assertion. TestAFullOriginWithBothPicturesArchivesWhatWaitsOnItsDisk is expected to fail.
