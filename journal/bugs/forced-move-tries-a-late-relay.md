@@ -9,6 +9,7 @@ So a relay that was 2 s behind granted its request, and sent it seconds that it 
 
 A second `sent-away`, among 60 liars, had another cause. A parent serves a child that must go last, so it can seem to fail several times in one search.
 Each time, the viewer threw its candidates away and stopped asking as one in need. Such a viewer now keeps both.
+That also ended a known issue, in which viewers went dark when the lines of all the origin's children slowed down at once. TestViewersWhoseLinesAllSlowDownKeepAPicture passes on 70 seeds, and fails on its third without this.
 
 The same test then had a `sent-away` elsewhere, twice. In one, six dials that got no answer held up twelve candidates. In the other the viewer dialled one candidate after another, and all were full.
 A viewer that must move now dials two at once, and up to twelve once it is in need.

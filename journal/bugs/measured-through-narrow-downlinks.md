@@ -20,6 +20,6 @@ Browsers do not, and nor does anyone in an audience of 2,000 or more, because th
 
 **A second cause.** The origin timed many peers at once only if half of its line carried 36 Mbps for each. Otherwise it timed four, or one after a doubtful round, and told most others that it was busy.
 It now also times as many as half of its line carries by their own rough figures. On seeds 1 to 12, the chunks not played fell from 7.0% to 2.8%, and in the worst run from 23% to 7%.
-TestAnOriginMeasuresAsManyPeersAtOnceAsItsLineCarries shows it. A peer whose rough figure was far too low can now share the line with more others, and get a low figure.
+TestAnOriginMeasuresAsManyPeersAtOnceAsItsLineCarries shows it, and the rush may now lose 10% in place of 20%. A peer whose rough figure was far too low can now share the line with more others, and get a low figure.
 
 **What is left.** Some still wait, because the origin's line limits how many it times, and because [joiners wait while anyone is late](../late-viewers-first.md).

@@ -38,12 +38,14 @@ func TestARushOnNarrowDownloadsFindsTheRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	var seen error
-	r := play(t, s, Options{Workers: 1})
-	if r.Lost > r.Owed/5 {
-		t.Errorf("%d of %d chunks were not played", r.Lost, r.Owed)
-	}
-	if r.WronglyQueued > 0 {
-		seen = fmt.Errorf("%d viewers waited beside free room", r.WronglyQueued)
+	for ; s.Seed <= 12 && seen == nil; s.Seed++ {
+		r := play(t, s, Options{Workers: 1})
+		if r.Lost > r.Owed/10 {
+			t.Errorf("with seed %d, %d of %d chunks were not played", s.Seed, r.Lost, r.Owed)
+		}
+		if r.WronglyQueued > 0 {
+			seen = fmt.Errorf("with seed %d, %d viewers waited beside free room", s.Seed, r.WronglyQueued)
+		}
 	}
 	knownbug.Open(t, "If nearly all viewers can download little more than the stream, some in a rush wait for up to 15 s beside free room.", seen)
 }

@@ -36,7 +36,9 @@ func TestViewersWhoseLinesAllSlowDownKeepAPicture(t *testing.T) {
 			line.Down.SetRate(0.9)
 		}
 	}})
-	knownbug.Open(t, "If the lines of all the origin's own viewers slow down at once, some of them wait 15 s or more for the small picture.", seen)
+	if seen != nil {
+		t.Error(seen)
+	}
 }
 
 // Thirty wait at one address, and then one elsewhere. Twelve places come free.
