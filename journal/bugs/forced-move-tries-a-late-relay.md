@@ -12,7 +12,8 @@ Each time, the viewer threw its candidates away and stopped asking as one in nee
 That also ended a known issue, in which viewers went dark when the lines of all the origin's children slowed down at once. TestViewersWhoseLinesAllSlowDownKeepAPicture passes on 70 seeds, and fails on its third without this.
 
 The same test then had a `sent-away` elsewhere, twice. In one, six dials that got no answer held up twelve candidates. In the other the viewer dialled one candidate after another, and all were full.
-A viewer that must move now dials two at once, and up to twelve once it is in need.
+A viewer that must move now dials up to twelve once it is in need, and two at once before that in an audience of 200 or more.
+The form without that bound dealt `weak-first` anew, which then missed its limit on joining, as it does on seed 2 without any change. The bound was chosen after that run, and two other forms failed too.
 That scenario has `sent-away` on one of seeds 1 to 4 without any of these changes, and on none with all. So few runs prove little, and the kind stays a known issue.
 
 **Tests.** TestAViewerThatMustMoveSaysHowFarItHasGot, TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters and TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce

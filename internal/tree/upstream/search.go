@@ -238,7 +238,9 @@ func (s *search) breadth() int {
 
 func (s *search) dialMore(now unit.Instant) {
 	room := 1
-	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need || s.intent == wire.Displaced && s.u.finder.urgent {
+	// In a crowd, others have usually taken a place by the time that a viewer which must move asks for it.
+	pressedInCrowd := s.intent == wire.Displaced && s.u.finder.urgent && s.u.node.Position.Audience >= tuning.SmallAudience
+	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need || pressedInCrowd {
 		room = 2 * s.breadth()
 	}
 	if s.intent == wire.Join && s.u.node.Small() && s.u.node.Conns.NAT.Traits().Browser { // it has no picture, and each dial takes over a second

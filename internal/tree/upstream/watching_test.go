@@ -140,7 +140,7 @@ func TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce(t *testing.T) {
 	now := unit.Instant(time.Hour)
 	u := newWatcher(now, new(sent), time.Second)
 	u.finder.begin(now, wire.Displaced)
-	u.finder.urgent = true
+	u.finder.urgent, u.node.Position.Audience = true, 1000
 	for name := range byte(maxCandidates) {
 		relay := openAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, 10 + name}), 7000))
 		relay.ID.Name = identity.Name(10 + name)
