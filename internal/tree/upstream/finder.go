@@ -19,6 +19,8 @@ const (
 	vainAtOnce = 4
 	// After that it asks one such peer in each vainEvery.
 	vainEvery = 2 * time.Second
+	// A parent is farAhead if it has so many slices, or about 3 s, that the viewer lacks.
+	farAhead = 80
 )
 
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
@@ -179,7 +181,7 @@ func (f *finder) advance(now unit.Instant) unit.Instant {
 	if f.u.monitor.recovering && !f.urgent {
 		return now.Add(time.Millisecond) // the monitor then calls the alarm off
 	}
-	if now < f.pauseUntil && !f.cutOff() && !f.hasAsked() {
+	if now < f.pauseUntil && !f.cutOff() && !f.hasAsked() && !f.leftBehind(now) {
 		return f.pauseUntil
 	}
 	next := min(f.steer(now), f.proceed(now))
@@ -346,6 +348,14 @@ func (f *finder) pauseOnSlowLine(now unit.Instant) {
 func (f *finder) askedInVain(now unit.Instant) {
 	f.vainUntil = max(f.vainUntil, now).Add(vainEvery)
 	f.pauseUntil = max(f.pauseUntil, f.vainUntil.Add(-vainAtOnce*vainEvery))
+}
+
+// leftBehind reports whether the viewer is about to give seconds up, though its line has room and the parent is far ahead of it.
+// Others are then no longer as late as it is, however many of its requests were in vain while they were.
+func (f *finder) leftBehind(now unit.Instant) bool {
+	u, l := f.u, f.u.parent.link
+	longInVain := f.vainUntil.Sub(now) > (vainAtOnce+1)*vainEvery
+	return longInVain && l != nil && l.feed.head > u.node.Store.Head()+farAhead && f.maySkip(now) && !u.shortfall.strained()
 }
 
 // cutOff reports whether the parent has stopped delivering, or is about to.

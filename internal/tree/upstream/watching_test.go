@@ -158,3 +158,24 @@ func TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce(t *testing.T) {
 		t.Errorf("%d candidates wait behind dials that get no answer", len(u.finder.queue))
 	}
 }
+
+// While an origin's line sags, all are late, and each request in vain puts the next ones off further.
+func TestRequestsThatWereInVainDoNotKeepAViewerUnderASlowParent(t *testing.T) {
+	for ahead, searches := range map[chunk.Pos]bool{0: false, 2 * farAhead: true} {
+		now := unit.Instant(time.Hour)
+		u := newWatcher(now, new(sent), 6*time.Second)
+		u.down.Init(u.node, u.Source())
+		u.monitor.trouble = slow
+		u.parent.link.feed.head += ahead
+		u.finder.begin(now, wire.Need)
+		for range 3 * vainAtOnce {
+			u.finder.askedInVain(now)
+		}
+		relay := openAt(netip.MustParseAddrPort("203.0.113.4:7000"))
+		relay.ID.Name = 4
+		u.finder.consider(relay)
+		if u.finder.advance(now); len(u.finder.attempts) > 0 != searches {
+			t.Errorf("with its parent %d slices ahead, it has %d attempts", ahead, len(u.finder.attempts))
+		}
+	}
+}
