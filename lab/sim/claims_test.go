@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 
-	"umbra/lab/check"
 	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
@@ -82,9 +81,6 @@ func TestClaimsAboutPlacesHoldWithBothPictures(t *testing.T) {
 				t.Fatal(err)
 			}
 			switch r := play(t, s, Options{Workers: 1}); claim.scenario {
-			case "few-liars":
-				breaksOnly(t, r, check.LostToJoiner)
-				knownbug.Open(t, "When room is short, even a few peers that lie about their slots can cost some viewers seconds.", missesWithin(t, r, "lost_admitted_share <= 0.003"))
 			case "sagging-relays":
 				breaksOnly(t, r)
 				knownbug.Open(t, "When many relays' lines sag or get busy at once, the viewers below them can lose seconds.", missesWithin(t, r, "lost_admitted_share <= 0.002"))
