@@ -696,6 +696,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A branch of the small picture went dark behind one late viewer of the full one](small-branch-waits-behind-a-leaf.md)
 - [A viewer that had to move spent its time on a relay that was behind it](forced-move-tries-a-late-relay.md)
 - [A relay that woke from a pause gave away the slot of an overdue trial](overdue-trial-takes-no-slot.md)
+- [A viewer stopped searching under a slow parent, because of requests that had been in vain](vain-requests-stop-a-search.md)
 - [A rush pushed the origin over its `--upload`](rush-passes-upload.md)
 - [A viewer that had to move drew on several peers for 10 s](forced-move-never-ends.md)
 - [An origin's restart made viewers at a carrier's address give the full picture up](silence-counts-as-a-full-line.md)
