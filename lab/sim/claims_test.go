@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"umbra/lab/check"
 	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
@@ -81,6 +82,11 @@ func TestClaimsAboutPlacesHoldWithBothPictures(t *testing.T) {
 				t.Fatal(err)
 			}
 			switch r := play(t, s, Options{Workers: 1}); claim.scenario {
+			case "few-liars":
+				if len(r.Missed) > 0 {
+					t.Error(r.Missed)
+				}
+				knownbug.Open(t, "When room is short, even a few peers that lie about their slots can cost some viewers seconds.", showing(t, r, lossAfterAdmission, []string{check.LostToJoiner}))
 			case "sagging-relays":
 				breaksOnly(t, r)
 				knownbug.Open(t, "When many relays' lines sag or get busy at once, the viewers below them can lose seconds.", missesWithin(t, r, "lost_admitted_share <= 0.002"))
