@@ -31,8 +31,10 @@ TestARushOnNarrowDownloadsFindsTheRoom is as near its limit. Its seed loses 19% 
 None of the five was to blame. Most costly evictions came from [an origin that granted what it could not keep](bugs/origin-grants-what-it-cannot-keep.md), and schedule 105 had [a second cause](bugs/full-origin-leaves-seconds-waiting.md).
 The narrow rush waited for [the origin to measure its joiners](bugs/measured-through-narrow-downlinks.md).
 
+The sweep now has 34 evictions that cost a second, and its limit has come down from 48 to 42. It has 7 schedules with a tolerated violation, and 5,203 full chunks lost after admission.
+
 Any change to the tree deals the large runs anew. Each whole pass of the simulator's tests then found a few rare violations of known kinds, in tests that allow none on their seeds.
-Each was traced, and gave a fix: [forced moves](bugs/forced-move-tries-a-late-relay.md), [stalls](bugs/stall-uses-up-a-search.md) and [overdue trials](bugs/overdue-trial-takes-no-slot.md).
+Each was traced, and gave a fix: [forced moves](bugs/forced-move-tries-a-late-relay.md), [stalls](bugs/stall-uses-up-a-search.md), [requests in vain](bugs/vain-requests-stop-a-search.md) and [overdue trials](bugs/overdue-trial-takes-no-slot.md).
 A pass takes over three hours of one core, so allow for several.
 
 Two more rules were tried together on 264 hard runs, and not kept. A joiner that had been held for 3 s gave up its slot, and a viewer that had just skipped went on telling the origin that it was late.

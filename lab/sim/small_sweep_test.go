@@ -61,7 +61,7 @@ func TestRandomSchedulesWithBothPictures(t *testing.T) {
 	if len(open) > schedules/30 {
 		t.Errorf("the known issues show in %d of %d schedules", len(open), schedules)
 	}
-	if len(dark) > schedules/50 || totals.CostlyEvictions > schedules/7 {
+	if len(dark) > schedules/50 || totals.CostlyEvictions > schedules/8 {
 		t.Errorf("viewers stay dark in %d schedules, and %d evictions cost a second", len(dark), totals.CostlyEvictions)
 	}
 	knownbug.Open(t, "When room is short, some viewers can have no picture for over 15 s, though the upload would carry the small one for all.", errors.Join(dark...))
