@@ -167,7 +167,9 @@ func (b *bid) slowMoves() int {
 	if b.node.Account.Overdraft() == 0 || b.many() {
 		return 0
 	}
-	return b.count(func(ch *child) bool { return ch.lease.MovesSlowly(b.now) || ch.onTrial() && ch.lease.WaitsInVain(b.now) })
+	return b.count(func(ch *child) bool {
+		return ch.lease.MovesSlowly(b.now) || ch.onTrial() && ch.lease.WaitsInVain(b.now)
+	})
 }
 
 // smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.
