@@ -41,7 +41,7 @@ The price is that each prover reads the shelf once, and the asker reads it once 
 | Never hand them over | Built first. The last three holders of an abandoned upload could never finish retiring. |
 | **Hand them over, up to an eighth of the taker's pledge** | Chosen for the shelves that have no mark. It needs no origin, and works for shelves from 09c4f6f. |
 
-This leaves two costs. A shelf that was acknowledged and never listed stays on three hosts for good, and so does an abandoned upload from 09c4f6f. And a hostile keeper can fill an eighth of each pledge with bytes of its own. It cannot get them listed.
+This leaves two costs. A shelf that was acknowledged and never listed stays on three hosts for good, and so does an abandoned upload from 09c4f6f, until [a later fix](bugs/unlisted-upload-stays.md). And a hostile keeper can fill an eighth of each pledge with bytes of its own. It cannot get them listed.
 
 ## Does the model test see a weaker rule?
 

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 // leaveOnlyHalvesRoom gives the keepers of the halves room for the whole file, and stops all but so many holders.
@@ -53,6 +55,30 @@ func TestAnAbandonedUploadGivesWayToANewFile(t *testing.T) {
 	defer caller.Close()
 	abandoned := noise(7 << 20)
 	must(t, a.Depositor(caller.Remote).Place(t.Context(), &upload.PendingShelf{Manifest: store.Describe(abandoned), Read: upload.BytesSource(abandoned)}))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must(t, s.addAs(ctx, a, station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(4 << 20)})}, Receipt: t.TempDir() + "/receipt"}, ignore))
+}
+
+func TestAnUploadThatWasAcknowledgedAndNeverListedGivesWayToANewFile(t *testing.T) {
+	s, _ := fullSwarm(t, 3, 11<<20, 1, 3)
+	a := s.authority()
+	caller, err := archive.Dial(t.Context(), a.Link, a.Key, "")
+	must(t, err)
+	defer caller.Close()
+	abandoned, depositor := noise(7<<20), a.Depositor(caller.Remote)
+	manifest := store.Describe(abandoned)
+	must(t, depositor.Place(t.Context(), &upload.PendingShelf{Manifest: manifest, Read: upload.BytesSource(abandoned)}))
+	for _, k := range s.keepers { // the origin gets each one's ack, and never three at once
+		holder := catalogue.Holder{Key: identity.KeyOf(k.cfg.Key), Addr: k.addr.AddrPort()}
+		reply, err := depositor.Register(t.Context(), &catalogue.Entry{
+			Telescope: "east", Files: []catalogue.File{{Name: "abandoned", Size: manifest.Size(), Hash: sha256.Sum256(abandoned)}},
+			Shelves: []catalogue.Shelf{{ID: manifest.ID(), Size: manifest.Size(), Holders: []catalogue.Holder{holder}}},
+		})
+		if err != nil || len(reply.Holders[0]) != 1 {
+			t.Fatalf("the origin counts the acks %v: %v", reply.Holders, err)
+		}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	must(t, s.addAs(ctx, a, station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(4 << 20)})}, Receipt: t.TempDir() + "/receipt"}, ignore))

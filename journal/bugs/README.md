@@ -585,6 +585,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Unfinished entries beyond a checkpoint's list counted as archived](unfinished-entries-beyond-the-list.md)
 - [One freeze left a confirmed correction with "order unknown"](unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)
+- [An upload that was acknowledged and never listed took room for good](unlisted-upload-stays.md)
 - [A data folder below a folder of mode 711 could not be used](unlistable-parent.md)
 - [Unread events stopped the archive](unread-events.md)
 - [An end that the disk had refused answered 204](unsaved-end-answers-204.md)

@@ -84,11 +84,23 @@ func (k *repairer) handOverIn(ctx context.Context, attempt *deletion.Attempt, id
 		return true
 	}
 	// Nobody takes it. If it is an upload that was never archived, its station has not been told that it is safe.
-	if s.signed != nil || !k.pledge.Retiring.Load() || k.isWaitingChunk(id) || !k.hasCurrentList(ctx) {
+	return s.signed == nil && k.pledge.Retiring.Load() && k.forgetIn(ctx, attempt, id)
+}
+
+// forget deletes an upload that no entry lists, and reports whether it could.
+func (k *repairer) forget(ctx context.Context, id store.ID) bool {
+	attempt := k.guard.Begin(id)
+	defer attempt.Close()
+	return attempt.Delete(placement.Quorum, nil) == nil || k.forgetIn(ctx, attempt, id)
+}
+
+// forgetIn deletes an upload that may have been acknowledged, if a current list lacks it.
+func (k *repairer) forgetIn(ctx context.Context, attempt *deletion.Attempt, id store.ID) bool {
+	if k.isWaitingChunk(id) || !k.hasCurrentList(ctx) {
 		return false
 	}
 	attempt.NoteCurrent()
-	return attempt.Delete(least, s.halves) == nil
+	return attempt.Delete(placement.Quorum, nil) == nil
 }
 
 // handOverWhole tries to bring the shelf to the wanted number of other hosts,

@@ -84,7 +84,7 @@ type Keeper struct {
 	waiting    waitingChunks
 	warrants   warrants
 	self       self
-	uploaders  sync.Map     // the rpc.Contact that sent each unacknowledged shelf
+	uploaders  sync.Map     // the rpc.Contact that sent each shelf with no entry
 	retired    atomic.Bool  // it holds nothing, has passed its catalogue on, and has told the others so
 	unlisted   atomic.Int64 // shelves that must go, and have no entry here
 	stuck      atomic.Bool  // the last hand-over failed

@@ -104,7 +104,9 @@ func (k *repairer) work(ctx context.Context, j placement.RepairJob) {
 		done = k.replaceHalf(ctx, j.ID)
 	case placement.Restore:
 		done = k.restore(ctx, j.ID)
-	case placement.Forget, placement.Evict:
+	case placement.Forget:
+		done = k.forget(ctx, j.ID)
+	case placement.Evict:
 		done = k.handOver(ctx, j.ID, false)
 	}
 	now, pace := k.Now(), k.pace()
@@ -157,9 +159,13 @@ func (k *repairer) repairInput() placement.RepairInput {
 	input.Final = last != nil && !last.Ahead(k.Catalogue.Heads()) // before the shelves are looked up
 	wholes := make([]catalogue.Shelf, len(held))
 	var listedBytes int64
+	waiting := map[store.ID]bool{}
+	for _, c := range k.waiting.all() {
+		waiting[c.Shelf] = true
+	}
 	for i, id := range held {
 		s := &input.Sound[i]
-		s.ID, s.Bytes, s.Unacknowledged = id, k.store.Size(id), k.guard.Unacknowledged(id)
+		s.ID, s.Bytes, s.Unacknowledged, s.Waiting = id, k.store.Size(id), k.guard.Unacknowledged(id), waiting[id]
 		wholes[i] = catalogue.Shelf{ID: id, Size: s.Bytes}
 		if h, ok := k.guard.Half(id); ok {
 			s.IsHalf, wholes[i] = true, catalogue.Shelf{ID: h.Whole, Size: h.WholeSize}

@@ -50,31 +50,36 @@ func (k *Keeper) belowQuorumWithout(ctx context.Context, sender identity.Key, id
 
 // noteUploader remembers who has sent a shelf that no entry lists yet.
 func (k *Keeper) noteUploader(id store.ID, from rpc.Contact) {
-	if k.guard.Unacknowledged(id) {
+	if !k.listed(id) {
 		k.uploaders.Store(id, from)
 	}
 }
 
 func (k *Keeper) forgetUploaders() {
 	for id := range k.uploaders.Range {
-		if !k.guard.Unacknowledged(id.(store.ID)) {
+		if id := id.(store.ID); k.listed(id) || k.store.Size(id) == 0 && !k.store.Arriving(id) {
 			k.uploaders.Delete(id)
 		}
 	}
 }
 
-// abandoned returns the uploads that nobody has asked to have acknowledged, though they came long enough ago. It leaves out
+// abandoned returns the uploads that no entry lists, though they came long enough ago, and last those that were acknowledged. It leaves out
 // those of the program that wants the room, so that a file which is too large does not push out its own beginning.
 func (k *repairer) abandoned(input placement.RepairInput, asker rpc.Contact) (found []placement.HeldShelf) {
 	now, pace := k.Now(), k.pace()
+	var acknowledged []placement.HeldShelf
 	k.withQueue(func(queue *placement.RepairQueue) {
 		for _, held := range input.Sound {
-			if from, _ := k.uploaders.Load(held.ID); held.Unacknowledged && !held.Listed && from != asker && queue.MayEvict(now, pace, held.ID) {
+			switch from, _ := k.uploaders.Load(held.ID); {
+			case held.Listed || from == asker || !queue.MayEvict(now, pace, held.ID):
+			case held.Unacknowledged:
 				found = append(found, held)
+			case !held.Waiting:
+				acknowledged = append(acknowledged, held)
 			}
 		}
 	})
-	return found
+	return append(found, acknowledged...)
 }
 
 // beginInPlaceOfExtras is store.Begin for a keeper that must make room first.
@@ -123,7 +128,11 @@ func (k *repairer) dropExtras(ctx context.Context, asker rpc.Contact, bytes int6
 		if missing() <= 0 || missing() > left || ctx.Err() != nil {
 			break
 		}
-		k.makeRoom(ctx, held.ID)
+		if held.Listed || held.Unacknowledged {
+			k.makeRoom(ctx, held.ID)
+		} else if !k.forget(ctx, held.ID) {
+			break // no list is current, so the rest must stay too
+		}
 		left -= held.Bytes
 	}
 	return missing() <= 0

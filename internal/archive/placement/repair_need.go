@@ -19,7 +19,7 @@ const (
 	HandOver                            // give the copy or half up, since the pledge has no room for it
 	DropSurplus                         // give up a surplus copy or half
 	MakeRoom                            // give up a copy beyond the quorum, since new items need its room
-	Forget                              // delete an upload that was never acknowledged, and that no entry lists
+	Forget                              // delete an upload that no entry lists
 	Evict                               // the same, soon, since its room is wanted
 	ReplaceHalf                         // add halves elsewhere, from this half and another
 	Restore                             // make a copy from halves, since no other is left
@@ -32,6 +32,8 @@ type HeldShelf struct {
 	Listed, Stream bool
 	// Unacknowledged says that the keeper is known never to have promised it to anybody.
 	Unacknowledged bool
+	// Waiting says that it is a second of the show, which an origin may yet archive.
+	Waiting bool
 	// Whole lists the shelf's holders, as pointers into RepairInput.Present. For a half, Whole, Listed and
 	// Stream describe the shelf that it was cut from.
 	Whole  Shelf
@@ -151,10 +153,10 @@ func (s RepairInput) unlistedNeed(held HeldShelf) RepairKind {
 		return HandOver
 	case held.Unacknowledged && s.Excess > 0:
 		return Evict // its station will find another holder
-	case held.Unacknowledged:
-		return Forget
 	case s.Excess > 0:
 		return HandOver
+	case held.Unacknowledged, !held.Waiting && !held.IsHalf:
+		return Forget
 	}
 	return 0
 }

@@ -16,9 +16,11 @@ const (
 	bytesPerTick = 750e3
 	// A job that failed is tried again after a tick, then after two, up to eight.
 	maxDoublings = 3
-	// unlistedTime is how long an upload that was never acknowledged is kept. A station
+	// unlistedTime is how long an upload that no entry lists is kept. A station
 	// may need days for the rest of a large file.
 	unlistedTime = 14 * 24 * time.Hour
+	// forgetAgain is the wait after such an upload could not be let go, as when the origin is off.
+	forgetAgain = 24 * time.Hour
 )
 
 // RepairPace says how long gossip takes to spread a change among the keepers.
@@ -131,7 +133,7 @@ func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 	return 0
 }
 
-// MayEvict reports whether an upload has gone without an ack for so long that it may give way to another.
+// MayEvict reports whether an upload has gone without an entry for so long that it may give way to another.
 func (a *RepairQueue) MayEvict(now time.Duration, pace RepairPace, id store.ID) bool {
 	t := a.tasks[id]
 	return t != nil && t.need.Kind == Forget && now-t.since >= pace.Settle
@@ -175,7 +177,9 @@ func (a *RepairQueue) End(now time.Duration, pace RepairPace, id store.ID, done 
 	}
 	t := a.tasks[id]
 	t.stage, t.retry = Idle, now+pace.Base<<min(t.tries, maxDoublings)
-	t.tries++
+	if t.tries++; t.need.Kind == Forget {
+		t.retry = now + forgetAgain
+	}
 }
 
 // Stage says how far this keeper is with making copies of a shelf.

@@ -29,7 +29,7 @@ func TestWhatAShelfWithNoEntryNeeds(t *testing.T) {
 		unacknowledged bool
 		excess         int64
 		want           RepairKind
-	}{{true, 0, Forget}, {true, 1, Evict}, {false, 0, 0}, {false, 1, HandOver}} {
+	}{{true, 0, Forget}, {true, 1, Evict}, {false, 0, Forget}, {false, 1, HandOver}} {
 		var got RepairKind
 		for _, need := range (RepairInput{Excess: c.excess, Sound: []HeldShelf{{Bytes: 1, Unacknowledged: c.unacknowledged}}}).Needs() {
 			got = need.Kind

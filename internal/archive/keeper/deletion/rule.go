@@ -60,7 +60,7 @@ type Proof struct {
 
 // Allows reports whether the copy may be deleted.
 func Allows(c Case) bool {
-	if (c.Unacknowledged || (c.Nameless || c.Current) && c.Released) && !c.Listed {
+	if (c.Unacknowledged || c.Current || c.Nameless && c.Released) && !c.Listed {
 		return true // nobody counts on it
 	}
 	if c.Age > MaxProofAge || c.Named && !c.Released {
