@@ -260,6 +260,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The fifth joiner from one address waited beside free slots](fifth-joiner-waits.md)
 - [Strangers could not fetch from a holder whose router filters only by address](filtered-holder-cannot-be-fetched.md)
 - [After a long break, groups of keepers could forget each other](keepers-forget-each-other.md)
+- [`get` could miss a file whose holders had all just retired](successor-not-yet-claiming.md)
 - [A keeper that was open only in IPv6 was called unreachable](open-only-in-ipv6.md)
 - [A keeper whose router filters by address counted as a host](filtered-keeper-counted.md)
 - [Firefox showed no picture of a stream with open GOPs](firefox-open-gop.md)

@@ -129,10 +129,12 @@ type Source struct {
 	stuck    time.Time // when a try first brought nothing; zero if one has brought something since
 	received int       // the pieces, and parts of pieces, that have come
 
-	fetcher  *Fetcher
-	shelf    catalogue.Shelf
-	holders  []*holder
-	manifest store.Manifest
+	fetcher   *Fetcher
+	shelf     catalogue.Shelf
+	holders   []*holder
+	claimants []*placement.Keeper // at the last look-up
+	located   bool                // that look-up was answered
+	manifest  store.Manifest
 
 	halves [store.HalfKinds]*Source // looked up only if the holders are offline or have failed
 	isHalf bool
@@ -178,7 +180,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	const tries = 3
 	for try := 0; len(pieces) > 0 || s.manifest == nil; try++ {
 		if try == tries {
-			if s.waited(task.Now(ctx)) >= s.patienceNow() || !task.Sleep(ctx, retryPause) {
+			if s.waited(task.Now(ctx)) >= s.patienceNow() && !s.guessSuccessors(ctx) || !task.Sleep(ctx, retryPause) {
 				return s.unavailable()
 			}
 			try = 1
@@ -216,6 +218,7 @@ func (s *Source) Getter(ctx context.Context) store.PieceGetter {
 func (s *Source) ask(ctx context.Context, try int) {
 	locations := s.locate(ctx)
 	s.addHolders(locations)
+	s.claimants, s.located = locations[s.shelf.ID.Short()]
 	if try > 1 {
 		// A keeper that is alone cannot announce what it has, so those in the link are asked in any case.
 		for _, h := range s.unknown(s.fetcher.Endpoint.Met()) {
@@ -228,6 +231,25 @@ func (s *Source) ask(ctx context.Context, try int) {
 	if try > 0 || s.asleep(locations) {
 		s.findHalves(ctx, locations)
 	}
+}
+
+// guessSuccessors is a download's last resort if all who claim the shelf have given it up. They have then handed it over, and a keeper
+// with many shelves takes minutes to claim a new one. It adds the keepers that are present as holders, and reports whether any was new.
+func (s *Source) guessSuccessors(ctx context.Context) bool {
+	mayStillHold := func(k *placement.Keeper) bool {
+		return !slices.ContainsFunc(s.holders, func(h *holder) bool { return h.contact.Key == k.Key && errors.Is(h.failure, store.ErrNotHeld) })
+	}
+	if s.patience == 0 || s.isHalf || !s.located || slices.ContainsFunc(s.claimants, mayStillHold) {
+		return false
+	}
+	present, _, _ := s.fetcher.Index.Locate(ctx, nil, maxCounting)
+	known := len(s.holders)
+	for _, k := range present {
+		for _, h := range s.unknown([]rpc.Contact{rpc.To(k)}) {
+			h.guessed, s.holders = true, append(s.holders, h)
+		}
+	}
+	return len(s.holders) > known
 }
 
 // locate returns who claims the shelf or its halves, or nobody if the index fails.
