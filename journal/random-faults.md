@@ -89,3 +89,27 @@ The last is 300 from seed 920,001 and 300 from seed 930,001, at 0b1b3777.
 | Plain | 4. In 3 a viewer was not back within 15 s, and 1 had `sent-away`. | 5.8 |
 | With a backup origin | 12. In 11 a viewer was not back within 15 s, and 1 had `sent-away`. In one of them a second came in both pictures. | 6.1 |
 | With `--lines` | 13. In 10 a viewer lost seconds while a joiner was let in, and 3 had `sent-away`. The console miscounted people in 5, which fails no run. The mean room used was 0.75. | 6.5 |
+
+## After the round of fixes
+
+At 63bc465b, 50 of 3,000 schedules with `--lines` had `lost-to-joiner`, and 5 had `sent-away`. Viewers lost 7.3 chunks after admission for each 1,000 played.
+At aeddef61, 21 and 4 of 2,000 fresh ones had them, and viewers lost 6.0. No other kind of violation came.
+
+The aim for seeds 910,401 to 911,250 was half of the dark seconds, and fewer lost chunks. The first was missed. Some of those seeds were traced to find fixes.
+
+| 850 schedules with `--lines` | With `lost-to-joiner` | Full chunks lost after admission | Dark seconds after admission | Room used |
+| --- | --- | --- | --- | --- |
+| 19e39266 | 16 | 10,871 | 2,061 | 0.753 |
+| aeddef61 | 10 | 9,490 | 1,177 | 0.754 |
+
+Five schedules have 716 of those dark seconds: 911175, 910601, 910784, 910729 and 910989. They are not traced, and nor are the violations on the fresh seeds.
+The plain schedules and those with `--backup` were not played on fresh seeds at this commit.
+
+Eight cases of `lost-to-joiner` were traced on the way, and had no common cause:
+
+- In two, the joiner came within seconds of a fault, before the victim had told the origin.
+- In one, the origin's bound of 30 s on holding joiners had run out.
+- In one, an upload of 1.2 Mbps had been measured as 1.5.
+- In one, a far relay lost its own parent just after it had taken joiners.
+- In two, orphans had filled the victim's parent, which then evicted it or served it late.
+- In one, the victim stayed evicted at an origin whose small children [had taken its last slot](bugs/origin-grants-what-it-cannot-keep.md).
