@@ -150,4 +150,4 @@ Ten counts lost beside ten joiners look the same as ten who left beside ten join
 
 Take two viewers whose clocks are known to the origin only within a round trip. In one history, A leaves the small picture just before B turns to it. In the other, B turns to it just before A leaves, and each clock is wrong by that much the other way.
 Each viewer sees the same events at the same readings of its own clock, and the lines' delays absorb the difference, so every message is the same. Yet one had that picture at most in the first history, and two had it in the second.
-No count is therefore right in both. The error is at most the number who change within a round trip of the moment at which they are counted. This does not explain every miscount of the random schedules: those of up to 21 people, and those of archived items, are still untraced.
+No count is therefore right in both. The error is at most the number who change within a round trip of the moment at which they are counted. This does not explain every miscount of the random schedules: those of up to 21 people, and those of archived items, were traced later, to [a small picture that no screen showed](bugs/small-picture-counted-unseen.md) and to [a count that was called whole](bugs/archived-count-called-whole.md).

@@ -664,6 +664,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a lost disk, `close` forgot a sender of which no keeper had heard](debts-that-no-keeper-heard.md)
 - [The first origin returned beside its replacement, and both acted](first-origin-returns-beside-replacement.md)
 - ["Keep the old stream key" revived a removed telescope's key without asking](keeping-secrets-revives-a-telescope.md)
+- [The console counted viewers who were behind as watching the small picture](small-picture-counted-unseen.md)
 - [An origin beyond a split gave too low a count of archived items as whole](archived-count-called-whole.md)
 - [A backup that woke from a freeze dropped the end that had waited for it](woken-origin-drops-the-end.md)
 - [A click on "vouch" or "Keep the old stream key" took effect however long it had waited](late-vouching.md)

@@ -85,6 +85,15 @@ func NewPlayer(sink Sink, v chunk.Verifier, played uint64) Player {
 // State returns what the viewer last reported.
 func (p *Player) State() State { return p.state }
 
+// StateOnScreen is State, unless the small picture plays to no purpose. The screen shows no number below the full picture's,
+// which is that of a later run if another origin has come and gone.
+func (p *Player) StateOnScreen() State {
+	if p.small && p.state == Live && p.other.state == Behind && p.Played <= p.other.Played {
+		return Behind
+	}
+	return p.state
+}
+
 // Admitted reports whether this process has played a chunk.
 func (p *Player) Admitted() bool { return p.Chunks > 0 }
 

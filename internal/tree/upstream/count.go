@@ -66,7 +66,7 @@ func (c *counter) self(now unit.Instant) (p wire.People) {
 	if !c.person || c.u.node.Quitting {
 		return p
 	}
-	switch c.u.player.State() {
+	switch c.u.player.StateOnScreen() {
 	case playout.Live, playout.SourceIdle, playout.Ended:
 		p.Watching = 1
 	case playout.Behind:
