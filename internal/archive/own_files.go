@@ -34,6 +34,7 @@ var ownFolders = map[string]*regexp.Regexp{
 	"incoming":       fileNames(idName),
 	"maybe-on-air":   fileNames(chunkFileName),
 	"seal":           sealFileName,
+	"seal.new":       sealFileName,
 	"shelves":        fileNames(idName),
 	"spool":          fileNames(chunkFileName + `(\.unsaved)?`),
 	"stations":       fileNames(idName + `(\.[0-9a-f]*)?|other\.[0-9a-f]+`),

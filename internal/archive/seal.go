@@ -111,6 +111,21 @@ func (s seal) renew(further ...string) error {
 	return disk.WriteFile(disk.Dir(s), s.stamp(), nil)
 }
 
+// mend is renew for the origin. A first seal appears whole, or a crash would leave the original looking like a copy.
+func (s seal) mend() error {
+	if _, err := os.Lstat(string(s)); !errors.Is(err, fs.ErrNotExist) {
+		return s.renew()
+	}
+	first := s + disk.TempSuffix
+	if err := first.renew(); err != nil {
+		return err
+	}
+	if err := os.Rename(string(first), string(s)); err != nil {
+		return err
+	}
+	return disk.Dir(filepath.Dir(string(s))).SyncDir(".")
+}
+
 // keepSealed renews the seal once the disk has each new revocation. had is how many there were at the start.
 // A disk that hangs delays the exit by sealWait at most.
 func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int) {
@@ -128,7 +143,7 @@ func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int
 			}
 			o.sealedFor.Store(int64(had))
 			if !whole && r.DiskHasAll() && o.folder.Check() == nil {
-				whole = s.locked(func() error { return s.renew() }) == nil
+				whole = s.locked(s.mend) == nil
 			}
 			if !more {
 				return

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
 )
@@ -34,6 +35,29 @@ func TestStationsThatAreAuthorisedAtOnceInACopiedFolderAreAllRecorded(t *testing
 	if named, _ := filepath.Glob(filepath.Join(cfg.Dir, archive.Folder, "stations", "*.*")); len(named) != stations {
 		t.Errorf("%d of %d stations are recorded", len(named), stations)
 	}
+}
+
+// What the folder shows at any moment is what a start would find after a crash at that moment.
+func TestAFolderNeverLooksLikeACopyWhileItIsFirstSealed(t *testing.T) {
+	s := newSwarm(t, 0)
+	dir := s.origin.cfg.Dir
+	s.origin.stop()
+	seal := filepath.Join(dir, archive.Folder, "seal")
+	must(t, os.RemoveAll(seal))
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for began := time.Now(); time.Since(began) < time.Minute; {
+			if archive.Restored(dir) {
+				t.Error("the folder looks like a copy")
+				return
+			} else if names, _ := os.ReadDir(seal); len(names) == 2 && !archive.Restored(dir) {
+				return
+			}
+		}
+		t.Error("the folder is never sealed")
+	})
+	s.origin.start()
+	looking.Wait()
 }
 
 func TestACopyStaysACopyUntilItsOriginHasStarted(t *testing.T) {
