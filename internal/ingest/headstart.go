@@ -37,9 +37,10 @@ func (p *peak) grows(now time.Time, held time.Duration) bool {
 	return true
 }
 
-// note takes a picture's hold. It returns whether the hold is growing, or else how much of it is a head start.
-func (h *holds) note(now time.Time, held time.Duration) (grows bool, headStart time.Duration) {
-	if held <= leastHold {
+// note takes a picture's hold, and how long it may have waited unread before that. It returns whether the sum is growing, or else
+// how much of it is a head start. An encoder that is made to wait shows no pace of its own, so it has none.
+func (h *holds) note(now time.Time, held, unread time.Duration) (grows bool, headStart time.Duration) {
+	if held += unread; held <= leastHold {
 		h.began = now
 	}
 	h.shortest = min(h.shortest, held)
@@ -51,7 +52,7 @@ func (h *holds) note(now time.Time, held time.Duration) (grows bool, headStart t
 	if h.ever.grows(now, held) {
 		return held > harmlessHold || h.crept(), 0
 	}
-	if h.crept() || h.shortest <= harmlessHold || now.Sub(h.lately.grewAt) < levelFor {
+	if unread > 0 || h.crept() || h.shortest <= harmlessHold || now.Sub(h.lately.grewAt) < levelFor {
 		return false, 0
 	}
 	headStart, h.shortest, h.lately = h.shortest, 0, peak{}
@@ -62,8 +63,8 @@ func (h *holds) note(now time.Time, held time.Duration) (grows bool, headStart t
 func (h *holds) crept() bool { return h.ever.grewAt.Sub(h.began) > 2*h.ever.longest }
 
 // judgeHold warns of a source that gains on real time. It lets one with a head start catch up, which would otherwise stay late for good.
-func (s *session) judgeHold(now time.Time, held time.Duration) {
-	grows, headStart := s.holds.note(now, held)
+func (s *session) judgeHold(now time.Time, held, unread time.Duration) {
+	grows, headStart := s.holds.note(now, held, unread)
 	if grows && s.turn.held.Load() {
 		s.in.health.RaiseFor(encoderFast(), heldShownFor+s.exposure().Duration())
 	}

@@ -83,8 +83,24 @@ func TestPicturesThatComeInLargeBatchesHaveNoHeadStart(t *testing.T) {
 	var h holds
 	began := time.Now()
 	for at := time.Duration(0); at < 2*time.Minute; at += 40 * time.Millisecond {
-		if grows, headStart := h.note(began.Add(at), at%(12*time.Second)); headStart > 0 || grows && at > 12*time.Second {
+		if grows, headStart := h.note(began.Add(at), at%(12*time.Second), 0); headStart > 0 || grows && at > 12*time.Second {
 			t.Fatalf("after %v the head start is %v, and whether the hold grows is %v", at, headStart, grows)
+		}
+	}
+}
+
+func TestAFileThatFillsTheOriginsRoomHasNoHeadStartAfterAFreeze(t *testing.T) {
+	const freezeAt, freeze = time.Minute, 5 * time.Second
+	var h holds
+	began := time.Now()
+	h.note(began, 0, 0)
+	for at := 40 * time.Second; at < 2*time.Minute; at += 40 * time.Millisecond {
+		unread := at - 39*time.Second
+		if at >= freezeAt { // the wait leaps, and then stands for as long
+			unread = max(unread, freezeAt+freeze-39*time.Second)
+		}
+		if _, headStart := h.note(began.Add(at), 30*time.Second, unread); headStart > 0 {
+			t.Fatalf("after %v the head start is %v", at, headStart)
 		}
 	}
 }

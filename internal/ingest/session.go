@@ -266,7 +266,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	var held, unread time.Duration
 	if !s.recording {
 		held, unread = s.bytes.heldBefore(made), s.bytes.came.unread
-		s.judgeHold(now, held+unread)
+		s.judgeHold(now, held, unread)
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)

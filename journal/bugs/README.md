@@ -25,6 +25,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sender whose tapes were deleted on its own advice could not settle its debt](emptied-sender-cannot-settle.md)
 - [One stall after an encoder's opening burst left all viewers late for good](head-start-outlasts-a-stall.md)
 - [An origin that was killed in its first second took its own folder for a copy](first-seal-half-made.md)
+- [A file that was sent without `-re` skipped up to 74 s after a freeze of the origin](frozen-file-passes-for-head-start.md)
 - [`add --dry-run` believed the rehearsal's receipt](dry-run-believes-other-receipt.md)
 - [A sender got no answer for an hour after the broadcast's clock had changed](choices-had-no-clock.md)
 - [A keeper took nothing more after a cleaner had removed its empty folders](empty-folders-not-remade.md)
