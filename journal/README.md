@@ -124,6 +124,7 @@ describes the product as it is today.
 - [What was fixed after the fifth release, and what was not](after-the-fifth-release.md)
 - [The second pass over the fifth release's bugs](second-pass-after-the-fifth-release.md)
 - [The third pass over the fifth release's bugs](third-pass-after-the-fifth-release.md)
+- [The fourth pass over the fifth release's bugs](fourth-pass-after-the-fifth-release.md)
 - [The promises, listed and checked from outside](promises-from-outside.md)
 - [A breach is no exception](breaches-and-exceptions.md)
 - [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), and [the crowd on them](crowd-on-machines.md)
