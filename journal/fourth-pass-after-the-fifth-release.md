@@ -32,6 +32,15 @@ It left two leads about unlisted uploads. One could be evicted between its ack a
 
 These are not traced: a stale "ended" in `--backup` 6100281, a second from off air in 6100173 that no longer shows, a false `slow-line` under overload, and a viewer that saves data and has no title for some seconds after two reopenings.
 
+## The last check of the record
+
+A tester who wrote no fix built the checker, which has a rule for 128 of the 237 promises. We ran it unchanged at c287b0e6, after the last fix. Nine of ten runs were right, and none lost confirmed data.
+In the tenth, with plain RTMP encoders, viewers said "live" of pictures that were 10.4 s old, and the export stepped back for 82 frames with exit status 0.
+By the logs, an encoder had just connected anew with a queue of about 7 s, so this is most likely [the queue that has no date](bugs/head-start-outlasts-a-stall.md). Only its "live" has an expected failure.
+
+A second reader found many of the checker's rules weaker than their promises. Above all, one `unaired` note or a failing export excuses every played second that the export lacks,
+a lost disk at either origin excuses the 20 s before it, and video from off air is excused for a whole break if the origins were parted at its start.
+
 ## Tests and checkers that changed
 
 These are looser or narrower.
