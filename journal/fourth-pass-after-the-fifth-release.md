@@ -37,6 +37,8 @@ These are not traced: a stale "ended" in `--backup` 6100281, a second from off a
 A tester who wrote no fix built the checker, which has a rule for 128 of the 237 promises. We ran it unchanged at c287b0e6, after the last fix. Nine of ten runs were right, and none lost confirmed data.
 In the tenth, with plain RTMP encoders, viewers said "live" of pictures that were 10.4 s old, and the export stepped back for 82 frames with exit status 0.
 By the logs, an encoder had just connected anew with a queue of about 7 s, so this is most likely [the queue that has no date](bugs/head-start-outlasts-a-stall.md). Only its "live" has an expected failure.
+One run of that load on the code from before this pass was right, but its faults fell differently, so it is not shown that the bug is old.
+All 27 outside scripts of `tree` and `live` passed at that commit.
 
 A second reader found many of the checker's rules weaker than their promises. Above all, one `unaired` note or a failing export excuses every played second that the export lacks,
 a lost disk at either origin excuses the 20 s before it, and video from off air is excused for a whole break if the origins were parted at its start.
