@@ -27,6 +27,7 @@ const (
 var (
 	errViolation = errors.New("a promise was broken")
 	errMissed    = errors.New("a limit in the scenario's expect was missed")
+	errWorse     = errors.New("the new build loses more than the old one")
 )
 
 // root gets its commands from the init functions of the files beside this one,
@@ -47,7 +48,7 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "umbra-lab:", err)
-	if errors.Is(err, errViolation) || errors.Is(err, errMissed) {
+	if errors.Is(err, errViolation) || errors.Is(err, errMissed) || errors.Is(err, errWorse) {
 		os.Exit(exitViolation)
 	}
 	os.Exit(exitUnplayable)

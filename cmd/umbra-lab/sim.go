@@ -132,6 +132,9 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 	return r, errors.Join(out.Flush(), heapErr)
 }
 
+// interrupted begins the miss of a run that a signal cut short.
+const interrupted = "the whole run: it was interrupted"
+
 // playUntilInterrupted reports on what was played before a signal, and counts that as a miss.
 func playUntilInterrupted(cmd *cobra.Command, s *scenario.Scenario, options sim.Options) (*report.Report, error) {
 	ctx := cmd.Context()
@@ -142,7 +145,7 @@ func playUntilInterrupted(cmd *cobra.Command, s *scenario.Scenario, options sim.
 	})()
 	r, err := sim.Run(context.WithoutCancel(ctx), s, options)
 	if err == nil && r.DurationS < float64(s.Duration) {
-		r.Missed = append(r.Missed, fmt.Sprintf("the whole run: it was interrupted after %v s", r.DurationS))
+		r.Missed = append(r.Missed, fmt.Sprintf("%s after %v s", interrupted, r.DurationS))
 	}
 	return r, err
 }

@@ -75,17 +75,18 @@ func (f *scheduleFlag) generateFull(seed uint64) *scenario.Scenario {
 	return scenario.Random(seed)
 }
 
-func (f *scheduleFlag) replayCommand() string {
-	command := "umbra-lab replay"
+// replayArgs are the arguments of umbra-lab that play one of these schedules, but for its seed.
+func (f *scheduleFlag) replayArgs() []string {
+	args := []string{"replay"}
 	if !f.small {
-		command += " --small=false"
+		args = append(args, "--small=false")
 	}
 	if f.lines {
-		return command + " --lines"
+		return append(args, "--lines")
 	} else if f.backup {
-		return command + " --backup"
+		return append(args, "--backup")
 	}
-	return command
+	return args
 }
 
 func newRandomCommand() *cobra.Command {
@@ -130,7 +131,7 @@ func newRandomCommand() *cobra.Command {
 			return err
 		}
 		out := cmd.OutOrStdout()
-		failures.write(out, schedules.replayCommand(), *shown)
+		failures.write(out, "umbra-lab "+strings.Join(schedules.replayArgs(), " "), *shown)
 		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
 			list := wrongFigures[:min(len(wrongFigures), int(*shown))]
 			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(list, ""))

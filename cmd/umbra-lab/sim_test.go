@@ -63,6 +63,10 @@ func TestSimulatorCommands(t *testing.T) {
 	run(exitUnplayable, "missing", "sim", smoke, "--report", in("missing/r.json"))
 
 	run(0, "0 of 2 runs failed", "random", "--small=false", "--runs", "2")
+	self := in("umbra-lab.exe")
+	run(0, "2 of 2 seeds played alike", "compare", self, self, "--small=false", "--runs", "2")
+	run(exitViolation, "process-exited", "compare", self, self, "--scenario", smoke, "--scale", "0.2", "--runs", "6", "--tune", "SliceFragments=0")
+	run(exitUnplayable, "Loudness", "compare", self, self, "--runs", "2", "--tune", "Loudness=11")
 	run(0, "small_mbps", "replay", "--lines", "2", "--print")
 	run(0, "random-2", "replay", "--small=false", "2", "--report", in("replayed.json"))
 	run(0, "random-2", "sim", write("printed.toml", run(0, "[[fault]]", "replay", "--small=false", "2", "--print")), "--report", in("printed.json"))
