@@ -82,6 +82,7 @@ func newArchiveAdd() *cobra.Command {
 	cmd.Flags().StringArrayVar(&job.Exclude, "exclude", nil, "leave out the files and folders that match this `GLOB`, such as '*.txt'; repeat it for more")
 	cmd.Flags().BoolVar(&job.IncludeHidden, "include-hidden", false, "also add names that start with a dot, and the systems' own files such as Thumbs.db")
 	cmd.Flags().BoolVar(&job.IncludeUnsearched, "include-unsearched", false, "also add packed files that cannot be searched for secrets, which fail otherwise")
+	cmd.Flags().BoolVar(&job.Revert, "revert", false, "make a file the newest version again though a correction has replaced it; such a file fails otherwise")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would be added")
 	// Without yielding, an upload takes an even share beside another bulk upload, and spoils a live feed (journal/station-yield.md).
 	cmd.Flags().BoolVar(&noYield, "no-yield", false, "do not slow down for other traffic on the line; only for a line with no live feed")

@@ -17,10 +17,15 @@ func TestADryRunListsACopyThatWouldUndoACorrection(t *testing.T) {
 	}
 	must(t, s.addAs(t.Context(), s.authority(), job(card), ignore))
 	must(t, s.addAs(t.Context(), s.authority(), job(corrected), ignore))
+	revert := job(card)
+	if station.Plan(t.Context(), revert, identity.Key(s.link.Key), ignore) == nil {
+		t.Error("a dry run passes a copy that would fail")
+	}
+	revert.Revert = true
 	for name, c := range map[string]struct {
 		job     station.AddJob
 		planned int
-	}{"the card": {job(card), 1}, "the correction": {job(corrected), 0}, "both": {job(corrected, card), 0}} {
+	}{"the card": {revert, 1}, "the correction": {job(corrected), 0}, "both": {job(corrected, card), 0}} {
 		planned := 0
 		must(t, station.Plan(t.Context(), c.job, identity.Key(s.link.Key), func(e station.AddEvent) {
 			if e.Event == "planned" {

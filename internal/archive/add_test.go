@@ -47,7 +47,18 @@ func (a adder) write(dir, content string, at time.Time) string {
 // run adds the paths, and returns how many bytes it had to add.
 func (a adder) run(paths ...string) (total int64) {
 	a.t.Helper()
-	must(a.t, a.addAs(a.t.Context(), a.authority(), station.AddJob{Paths: paths, Receipt: a.receipt}, func(e station.AddEvent) {
+	return a.runJob(station.AddJob{Paths: paths, Receipt: a.receipt})
+}
+
+// revert is run for files that may undo a correction.
+func (a adder) revert(paths ...string) (total int64) {
+	a.t.Helper()
+	return a.runJob(station.AddJob{Paths: paths, Receipt: a.receipt, Revert: true})
+}
+
+func (a adder) runJob(job station.AddJob) (total int64) {
+	a.t.Helper()
+	must(a.t, a.addAs(a.t.Context(), a.authority(), job, func(e station.AddEvent) {
 		if e.Total != nil {
 			total = *e.Total
 		}
@@ -104,7 +115,7 @@ func TestTheVersionAddedLastIsTheNewest(t *testing.T) {
 	sameFile(t, filepath.Join(out, frame), []byte("right"))
 
 	a.run(a.write(dir, "other", longAgo))
-	a.run(a.write(dir, "right", longAgo))
+	a.revert(a.write(dir, "right", longAgo))
 	a.expectVersions("right", "other", "wrong")
 
 	corrected := longAgo.Add(-time.Hour)
@@ -246,21 +257,21 @@ func TestFilesOfOneNameAndContentAreAddedOnce(t *testing.T) {
 	}
 }
 
-func TestAddingAgainReplacesAVersionFromAnotherReceipt(t *testing.T) {
+func TestRevertingReplacesAVersionFromAnotherReceipt(t *testing.T) {
 	a := newAdder(t)
 	other := adder{a.swarm, filepath.Join(t.TempDir(), "receipt")}
 	mine, theirs := a.write(t.TempDir(), "mine", longAgo), a.write(t.TempDir(), "theirs", longAgo)
 	a.run(mine)
 	other.run(theirs)
-	a.run(mine)
+	a.revert(mine)
 	a.expectVersions("mine", "theirs")
 
-	job := station.AddJob{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
+	job := station.AddJob{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt, Revert: true}
 	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(station.AddEvent) {}))
 	a.expectVersions("theirs", "mine")
 
 	// The newest version has these bytes and this time, whoever added it.
-	adder{a.swarm, filepath.Join(t.TempDir(), "receipt")}.run(mine)
+	adder{a.swarm, filepath.Join(t.TempDir(), "receipt")}.revert(mine)
 	if again := a.run(mine); again != 0 {
 		t.Errorf("the newest version's %d bytes were added again", again)
 	}
@@ -299,7 +310,7 @@ func TestACardWhoseClockIsAheadKeepsItsPlaceInTheOrder(t *testing.T) {
 func TestFetchingIntoOneFolderFollowsANameThatGoesBackAndForth(t *testing.T) {
 	a, dir, out := newAdder(t), t.TempDir(), t.TempDir()
 	for _, content := range []string{"one", "two", "one", "two", "three"} {
-		a.run(a.write(dir, content, longAgo))
+		a.revert(a.write(dir, content, longAgo))
 		for _, err := range a.getInto(out, a.link) {
 			must(t, err)
 		}

@@ -147,7 +147,7 @@ func TestDamageToAVersionThatIsTheNewestAgainIsNotTakenForANewerOne(t *testing.T
 	s := newSwarm(t, 3)
 	right, dir := noise(10), t.TempDir()
 	for _, content := range [][]byte{right, noise(10), right} {
-		s.add(map[string][]byte{"flat": content})
+		adder{s, filepath.Join(t.TempDir(), "receipt")}.revert(frames(t, map[string][]byte{"flat": content}))
 		for _, err := range s.getInto(dir, s.link) {
 			must(t, err)
 		}

@@ -68,3 +68,31 @@ func (r *Records) DateReplaced(items []Item) {
 		}
 	}
 }
+
+// Replaced returns the places of those of an entry's files whose bytes are listed as an earlier version of their name.
+// A version that is withdrawn counts neither as the earlier nor as the later one.
+func (c *Catalogue) Replaced(e *Entry) (places []int, err error) {
+	p, err := c.newPager(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	var filter Filter
+	byName := map[row]int{}
+	for place, r := range rowsOf(Position{}, e) {
+		filter.Wanted, byName[row{key: r.key, spelling: r.spelling}] = append(filter.Wanted, r.path()), place
+	}
+	m, err := filter.Matcher()
+	if err != nil || len(byName) == 0 {
+		return nil, err
+	}
+	p.eachName(Query{}, m, func(name []row) bool {
+		if place, found := byName[row{key: name[0].key, spelling: name[0].spelling}]; found {
+			hash := startOf(e.Files[place].Hash)
+			if name[0].hash != hash && slices.ContainsFunc(name, func(r row) bool { return r.hash == hash }) {
+				places = append(places, place)
+			}
+		}
+		return true
+	})
+	return places, nil
+}

@@ -18,7 +18,7 @@ func (r *Registrar) answerRegister(ctx context.Context, from rpc.Contact, reques
 		return reply, err
 	}
 	if request.Place.Run == run {
-		reply, err = r.register(ctx, e, max(1, request.Place.Added), func() error {
+		reply, err = r.registerFiles(ctx, e, max(1, request.Place.Added), request.Revert, func() error {
 			if _, err := r.Catalogue.Admit(request.Grant, from.Key); err != nil {
 				return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 			}

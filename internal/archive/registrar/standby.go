@@ -56,7 +56,7 @@ func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
 		if err := r.awaitOpen(ctx); err != nil {
 			return rpc.RegisterReply{}, err
 		}
-		return r.register(ctx, e, 0, acting)
+		return r.registerFiles(ctx, e, 0, d.Revert, acting)
 	}
 	return d
 }

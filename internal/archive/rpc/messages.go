@@ -174,6 +174,8 @@ type RegisterRequest struct {
 	Entry catalogue.Entry
 	// Place is from an earlier reply. A request without one needs only the entry's telescope, Added and Follows.
 	Place catalogue.Stamp
+	// Revert lets bytes that a later version has replaced become the newest again.
+	Revert bool
 }
 
 // FullReport gives the size of a shelf that a station cannot place.
@@ -191,6 +193,8 @@ type RegisterReply struct {
 	Holders [][]catalogue.Holder
 	// Withdrawn are the places of the files that the operator has taken off the lists. With no Entry, the other files must be sent without them.
 	Withdrawn []int
+	// Replaced are the places of the files that would undo a correction. Nothing was signed, and the other files must be sent without them.
+	Replaced []int
 	// Place, if set, says that nothing was signed, and that the request is to be sent again with it.
 	Place catalogue.Stamp
 }

@@ -37,7 +37,7 @@ type AddJob struct {
 	// WorkDir is the folder in which the job was typed. Check sets it.
 	WorkDir string
 	// Receipt is the file that records what is archived. A file that it lists with the same bytes and time is
-	// not added again, unless its copies are lost or the archive has a newer version of its name.
+	// not added again, unless its copies are lost or it is to become the newest version again.
 	Receipt string
 	// Private are files and folders never to add, besides those that are known by their content.
 	Private []string
@@ -48,6 +48,8 @@ type AddJob struct {
 	IncludeHidden bool
 	// IncludeUnsearched adds packed files that cannot be searched for secrets. They fail otherwise.
 	IncludeUnsearched bool
+	// Revert makes a file the newest again whose bytes a later version has replaced. Such a file fails otherwise.
+	Revert bool
 	// MaxUpload limits the rate of sending, unless it is zero.
 	MaxUpload unit.Rate
 	// Yield slows down for other traffic on the line. The origin needs none: its socket puts the stream first.
@@ -111,6 +113,7 @@ type adder struct {
 	searched     map[file]error              // what the search for secrets gave, for the files of the last scan
 	unread       int                         // files that a watch has yet to compare with the receipt
 	withdrawn    map[version]bool            // as the origin said when this job added them
+	replaced     map[file]bool               // those that the origin has refused, since they would undo a correction
 	reported     map[version]bool
 	left         map[file]sighting // files to add
 	failed       map[file]time.Time
@@ -143,7 +146,7 @@ func (j *AddJob) Check() (err error) {
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
-		searched: map[file]error{}, withSecret: map[file]bool{},
+		searched: map[file]error{}, withSecret: map[file]bool{}, replaced: map[file]bool{},
 		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
 		left: map[file]sighting{}, failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
@@ -169,7 +172,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := newAdder(ctx, job, before, emit)
 	s.link, s.depositor, s.receipt, s.placed = link, depositor, writer, readPlaced(job.Receipt+placedSuffix)
-	depositor.Placed = s.placed.addPlace
+	depositor.Placed, depositor.Revert = s.placed.addPlace, job.Revert
 	s.pacer = upload.NewPacer(depositor.Uploader.Endpoint(), job.MaxUpload, job.Yield)
 	s.suggestHolders(before.Entries)
 	reporter := task.NewGroup(ctx)

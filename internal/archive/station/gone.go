@@ -108,6 +108,7 @@ func (s *adder) forgetAllBut(files []file) {
 		failedAs[f.source()] = f
 	}
 	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return found[f.source()] != f })
+	maps.DeleteFunc(s.replaced, func(f file, _ bool) bool { return found[f.source()] != f })
 	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return found[f.source()] != f })
 	for at, event := range s.troubles {
 		if s.met[at] {

@@ -112,6 +112,7 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 			return atOrigin(ctx, remote, func(origin rpc.Contact) (rpc.RegisterReply, error) {
 				return given.register(ctx, a.Grant, *e, d.Placed, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
+					request.Revert = d.Revert
 					return rpc.Register.Call(ctx, remote.Endpoint, origin, request)
 				})
 			})

@@ -15,7 +15,7 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// Adding a file makes it the newest version of its name. An entry from an earlier run of the origin does
+// Adding a file makes it the newest version of its name, unless the origin finds that it would undo a correction. An entry from an earlier run of the origin does
 // not show that it still is, because that run may have gone on to a version which nobody in reach knows.
 
 // maxRenewing entries are registered again at once.
@@ -34,6 +34,11 @@ func (s *adder) followVersions(entry *catalogue.Entry, name string) {
 func (s *adder) newest(name string) catalogue.Item {
 	return catalogue.Order(slices.Clone(s.known[name]))[0]
 }
+
+var errUndoesCorrection = errors.New("a later version has replaced these bytes. To undo that correction, give --revert. To keep it, leave this file out with --exclude")
+
+// isReplaced reports whether the newest known version of a name of the receipt has other bytes.
+func (s *adder) isReplaced(v version) bool { return s.newest(v.name).Hash != v.hash }
 
 // reportedBeforeBreak reports whether a job that has resumed had already archived a version. It leaves that alone, as it would have without the break.
 func (s *adder) reportedBeforeBreak(v version) bool {

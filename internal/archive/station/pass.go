@@ -225,11 +225,18 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 		return err
 	}
 	if reply.Entry == nil {
-		p.incomplete.Store(true) // the next pass sends the batch without its withdrawn files
+		p.incomplete.Store(true) // the next pass sends the batch without the files that the origin has refused
 	} else if err := p.record(reply, files); err != nil {
 		return err
 	}
 	for i, f := range b.files {
+		if slices.Contains(reply.Replaced, i) {
+			p.fail(f, errUndoesCorrection)
+			p.mu.Lock()
+			p.replaced[f] = true
+			p.mu.Unlock()
+			continue
+		}
 		withdrawn := slices.Contains(reply.Withdrawn, i)
 		if withdrawn {
 			p.trouble(f.source(), "skipped", client.ErrWithdrawn)

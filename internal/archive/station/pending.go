@@ -76,10 +76,18 @@ func (s *adder) splitName(files []file) (listed, left []file) {
 			listed, hasNewest = append(listed, f), hasNewest || s.isSurelyNewest(s.read[f])
 		}
 	}
-	if last := len(listed) - 1; !hasNewest && len(left) == 0 && last >= 0 {
-		listed, left = listed[:last], listed[last:] // another version may have been added since
+	if hasNewest || len(left) > 0 || len(listed) == 0 {
+		return listed, left
 	}
-	return listed, left
+	// Another version may have been added since, so one of the files goes to the origin: the last that would undo nothing, or else the last.
+	pick := len(listed) - 1
+	for i, f := range listed {
+		if !s.isReplaced(s.read[f]) {
+			pick = i
+		}
+	}
+	left = []file{listed[pick]}
+	return slices.Delete(listed, pick, pick+1), left
 }
 
 // unarchivedOfName is unarchived for the files that share one name. The caller holds mu.
@@ -101,5 +109,5 @@ func (s *adder) gaveUp(f file) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at, failed := s.failed[f]
-	return failed && !(s.Watch && s.env.Since(at) > retryFailed)
+	return failed && !(s.Watch && s.env.Since(at) > retryFailed && !s.replaced[f])
 }

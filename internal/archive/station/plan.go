@@ -54,10 +54,14 @@ func Plan(ctx context.Context, job AddJob, broadcast identity.Key, emit func(Add
 					s.fail(f, err)
 					continue
 				}
-				event.Event, files, bytes = "planned", files+1, bytes+f.size
-				if len(s.inReceipt(f)) > 0 {
+				if len(s.inReceipt(f)) > 0 && s.isReplaced(s.read[f]) {
+					if !s.Revert {
+						s.fail(f, errUndoesCorrection)
+						continue
+					}
 					event.Error = "the receipt has a later version, which it would replace"
 				}
+				event.Event, files, bytes = "planned", files+1, bytes+f.size
 			}
 			event.Warning = f.timeWarning(event.Time.UnixNano())
 			if openForWriting(f.path) {

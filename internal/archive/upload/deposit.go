@@ -34,6 +34,8 @@ type Depositor struct {
 	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
+	// Revert has Register make files the newest again that a later version has replaced.
+	Revert bool
 	// Placed, if set, is told by Register of each place that an origin gives, before an entry can be signed there.
 	Placed func(catalogue.Stamp)
 	// CheckGrant, if set, asks the origin whether this station may still add.
@@ -209,7 +211,7 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending [
 		}
 		reply, err := d.Register(ctx, &entry)
 		switch {
-		case err == nil && (reply.Entry != nil || len(reply.Withdrawn) > 0), IsFinal(err), ctx.Err() != nil:
+		case err == nil && (reply.Entry != nil || len(reply.Withdrawn)+len(reply.Replaced) > 0), IsFinal(err), ctx.Err() != nil:
 			return reply, errors.Join(err, ctx.Err())
 		case err == nil && len(reply.Holders) == len(pending):
 			if err := d.replace(ctx, pending, reply.Holders); err != nil {

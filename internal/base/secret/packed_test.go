@@ -172,8 +172,32 @@ func TestAFileThatCannotBeUnpackedIsNotCleared(t *testing.T) {
 	if !holdsSecret(t, zipWithOddMember(zip.FileHeader{Method: deflate64}, longLog)) {
 		t.Error("a member that cannot be unpacked hides the next one's secret")
 	}
-	if holdsSecret(t, zipWithOddMember(zip.FileHeader{Method: zip.Deflate, Flags: 1}, "")) {
-		t.Error("an encrypted member was taken for a secret")
+}
+
+func TestAFormatThatCannotBeSearchedIsNotCleared(t *testing.T) {
+	const packed = "\x00\x04 packed bytes"
+	for name, content := range map[string]string{
+		"7z": "7z\xbc\xaf\x27\x1c" + packed, "RAR": "Rar!\x1a\x07\x01" + packed, "lz4": "\x04\x22\x4d\x18" + packed,
+		"compress": "\x1f\x9d\x90" + packed, "lzma": "\x5d\x00\x00\x80\x00" + strings.Repeat("\xff", 8) + packed,
+		"cpio":                  "070701" + strings.Repeat("0000A1F4", 13) + packed,
+		"a 7z file that runs":   "MZ" + string(make([]byte, 200_000)) + "7z\xbc\xaf\x27\x1c" + packed,
+		"an encrypted ZIP file": zipWithOddMember(zip.FileHeader{Method: zip.Deflate, Flags: 1}, ""),
+	} {
+		for place, file := range map[string]string{"alone": content, "in a ZIP file": zipOf(content), "in a tar.xz file": xzOf(tarOf(content))} {
+			if err := checkText(t, file); err != ErrUnopened {
+				t.Errorf("%s, %s, gives %v", name, place, err)
+			}
+		}
+	}
+	folder := t.TempDir()
+	for name, want := range map[string]error{"keys.tar.br": ErrUnopened, "CARD.ISO": ErrUnopened, "night.7z.002": ErrUnopened, "frame.002": nil, "frame.fits.fz": nil} {
+		path := filepath.Join(folder, name)
+		if err := os.WriteFile(path, []byte(packed), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckFile(t.Context(), path); err != want {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
 }
 

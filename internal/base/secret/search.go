@@ -37,7 +37,7 @@ const (
 var ErrUnfinished = errors.New("only its start has been searched")
 
 // ErrUnopened says that no secret was found, but that some of a packed file could not be unpacked.
-var ErrUnopened = errors.New("it cannot be searched for secrets, since it is damaged, packed with rare options, or packed too deeply")
+var ErrUnopened = errors.New("it cannot be searched for secrets, since it is packed in a format such as 7z or RAR, with rare options or too deeply, or is encrypted or damaged")
 
 // CheckFile fails with Found if a file holds a secret, with ErrUnopened if it may, and with the cause if it cannot be read.
 // It unpacks all of a packed file, which can take minutes.
@@ -56,7 +56,7 @@ func check(ctx context.Context, path string, limit int64) error {
 	if err != nil {
 		return err
 	}
-	s := &search{ctx: ctx, file: file, left: limit}
+	s := &search{ctx: ctx, file: file, left: limit, unopened: hasUnsearchableName(path)}
 	s.read(io.NewSectionReader(s, 0, info.Size()), mostLayers)
 	if s.unopened {
 		s.stop(ErrUnopened)
@@ -149,8 +149,12 @@ func (s *search) read(stream io.Reader, layers int) {
 	case isTar(start):
 		s.readTars(whole, layers-1)
 	default:
+		s.unopened = s.unopened || hasUnsearchableStart(start)
 		if len(start) == headBytes && isText(text) {
 			s.readText(transform.NewReader(whole, decoder()))
+		} else if isProgram(start) {
+			program, _ := io.ReadAll(io.LimitReader(whole, maxUnpackerBytes))
+			s.unopened = s.unopened || extractsItself(program)
 		}
 		if file, isFile := stream.(*io.SectionReader); isFile { // it may be a program with a ZIP file at its end
 			s.readZIP(file, layers-1, 0)
@@ -162,8 +166,9 @@ func (s *search) read(stream io.Reader, layers int) {
 func (s *search) readTars(tars *bufio.Reader, layers int) {
 	for more := true; more; {
 		members := tar.NewReader(tars)
-		_, err := members.Next()
-		for ; s.opens(err); _, err = members.Next() {
+		member, err := members.Next()
+		for ; s.opens(err); member, err = members.Next() {
+			s.unopened = s.unopened || hasUnsearchableName(member.Name)
 			s.read(members, layers)
 		}
 		more = err == io.EOF && skipZeros(tars)
@@ -205,7 +210,7 @@ func firstMemberAt(start []byte) int64 {
 
 // readZIP searches the members in the index at a file's end. It reports whether one of them has its data at first.
 func (s *search) readZIP(content *io.SectionReader, layers int, first int64) (indexed bool) {
-	const encrypted = 1 // a flag of a member, which publishes nothing
+	const encrypted = 1 // a flag of a member. ZIP's usual cipher is easy to break.
 	members, _ := zip.NewReader(content, content.Size())
 	if members == nil {
 		return false
@@ -214,6 +219,7 @@ func (s *search) readZIP(content *io.SectionReader, layers int, first int64) (in
 		if at, _ := packed.DataOffset(); at == first {
 			indexed = true
 		}
+		s.unopened = s.unopened || packed.Flags&encrypted != 0 || hasUnsearchableName(packed.Name)
 		if s.outcome != nil || packed.Flags&encrypted != 0 {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 )
 
 const (
@@ -85,6 +86,11 @@ func CheckFolder(ctx context.Context, path string) error {
 		at := filepath.Join(path, name)
 		if info, err := os.Stat(at); err != nil || !info.Mode().IsRegular() {
 			return nil
+		}
+		if plain, isBrotli := strings.CutSuffix(at, ".br"); isBrotli {
+			if _, err := os.Stat(plain); err == nil {
+				return nil // a web server's packed copy of a file that is searched itself
+			}
 		}
 		if err := CheckFile(ctx, at); errors.As(err, new(Found)) || err == ErrUnopened {
 			return fmt.Errorf("%s: %w", at, err)
