@@ -56,7 +56,8 @@ func newArchiveExport() *cobra.Command {
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				opt.Read = new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
 				part := want.partOf(p.items, whole, opt)
-				p.items, numbers.spare, numbers.listed = part.Show, spareAmong(p.items, part.Show), p.items
+				numbers.take(p.items, part)
+				p.items = part.Show
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
 					return p.coverage.NoSuch("span of the stream")
 				} else if len(p.items) == 0 && oneTelescope {

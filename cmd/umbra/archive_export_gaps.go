@@ -13,25 +13,30 @@ import (
 // numbering is what export finds the gaps in.
 type numbering struct {
 	first, last uint64
-	// spare has the senders' chunks that the show does not need. It has a longer one of that second, or another telescope's.
+	// spare has the chunks that the show does not need. It has their pictures in others, or has another telescope's in place of a sender's.
 	spare  map[uint64]bool
 	clocks chain.Clocks
 	// listed has the span's chunks, whether they were written or not.
 	listed []catalogue.Item
+	// continued has, for each chunk of the show whose pictures are known to go on from those of the one before, that one's number.
+	continued map[uint64]uint64
 }
 
 // A gap is numbers that were not written, with both ends included.
 type gap struct{ from, to uint64 }
 
-func spareAmong(listed, show []catalogue.Item) map[uint64]bool {
-	spare := map[uint64]bool{}
+// take notes what a part of the show makes of the span's chunks.
+func (n *numbering) take(listed []catalogue.Item, part chain.Part[catalogue.Item]) {
+	n.listed, n.spare, n.continued = listed, map[uint64]bool{}, map[uint64]uint64{}
 	for _, it := range listed {
-		spare[it.Seq] = !it.Place().Sent().IsZero()
+		named := slices.ContainsFunc(part.Notes, func(note chain.Note) bool { return note.From <= it.Seq && it.Seq <= note.To })
+		n.spare[it.Seq] = !named || !it.Place().Sent().IsZero()
 	}
-	for _, it := range show {
-		delete(spare, it.Seq)
+	for i, it := range part.Show {
+		if delete(n.spare, it.Seq); part.Continues[i] {
+			n.continued[it.Seq] = part.Show[i-1].Seq
+		}
 	}
-	return spare
 }
 
 // gaps takes the chunks in the file's order. Late seconds are numbered apart from the others, so the numbers between the two kinds stand for nothing.
@@ -110,17 +115,18 @@ func (n numbering) secondsBetween(last, next chain.Place) uint64 {
 	return uint64(max(1, (next.Time.Sub(last.Time)-ahead).Round(time.Second)/time.Second-1))
 }
 
-// liveGaps leaves out those at which senders' own numbers or dates show that no second is missing, and those in which the file has late seconds.
+// liveGaps leaves out those at which the records, or senders' own numbers or dates, show that no second is missing, and those in which the file has late seconds.
 func (n numbering) liveGaps(written []chain.Place) (gaps []gap) {
 	meets := func(last, next chain.Place) bool {
 		return last.SentLate() || next.SentLate() || n.isNextSecond(last, next)
 	}
 	// The first and the last chunk count as joined to the file's ends.
 	type joins struct{ before, after bool }
-	joined := map[uint64]joins{}
+	joined, unbroken := map[uint64]joins{}, true
 	for i, at := range written {
 		if !at.SentLate() {
 			joined[at.Seq] = joins{i == 0 || meets(written[i-1], at), i == len(written)-1 || meets(at, written[i+1])}
+			unbroken = unbroken && joined[at.Seq].before
 		}
 	}
 	numbers := append(slices.Sorted(maps.Keys(joined)), n.last+1)
@@ -133,7 +139,7 @@ func (n numbering) liveGaps(written []chain.Place) (gaps []gap) {
 			from++
 		}
 		// If runs are ordered by time, the numbers from the file's last chunk to its first are the break between them.
-		wraps := len(written) > 0 && last == written[len(written)-1].Seq && seq == written[0].Seq && written[0].Sent().IsZero()
+		wraps := !unbroken && last == written[len(written)-1].Seq && seq == written[0].Seq && written[0].Sent().IsZero()
 		if seq > from && (wraps || !joined[last].after || !joined[seq].before) {
 			gaps = append(gaps, gap{from, seq - 1})
 		}
@@ -147,6 +153,9 @@ const longestStep = 1500 * time.Millisecond
 
 // isNextSecond goes by the dates where one sender's seconds follow another's, and where a late second lies beside a plain encoder's.
 func (n numbering) isNextSecond(last, next chain.Place) bool {
+	if before, continues := n.continued[next.Seq]; continues && before == last.Seq {
+		return true
+	}
 	from, to := last.Sent(), next.Sent()
 	if from.Tape == to.Tape || (from.IsZero() || to.IsZero()) && !last.SentLate() && !next.SentLate() {
 		return to.Follows(from)

@@ -27,7 +27,7 @@ func TestExportReportsNoGapThatASenderHasFilled(t *testing.T) {
 			record := chain.Record{Tape: chain.TapeFor(seq, sent.ID{Tape: 9, Number: seconds[seq]}, 0)}
 			written = append(written, chain.Place{Moment: chunk.Moment{Seq: seq}, Link: record.Link()})
 		}
-		if got := (numbering{1, 102, map[uint64]bool{2: true}, chain.Clocks{}, nil}).gaps(written); !slices.Equal(got, c.want) {
+		if got := (numbering{first: 1, last: 102, spare: map[uint64]bool{2: true}, clocks: chain.Clocks{}}).gaps(written); !slices.Equal(got, c.want) {
 			t.Errorf("with the chunks %v, the gaps are %v", c.written, got)
 		}
 	}
@@ -93,6 +93,39 @@ func TestAGapBesideLateSecondsHasOneNumberForEachMissingSecond(t *testing.T) {
 		}
 		if got := n.gaps(written); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the gaps are %v, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestExportReportsATakeoverAsAGapOnlyIfASecondIsMissing(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, backup [2]uint32 // the seconds that each has signed
+		gaps          int
+	}{
+		"the backup goes on":                  {[2]uint32{1, 4}, [2]uint32{5, 8}, 0},
+		"it signs some seconds again":         {[2]uint32{1, 4}, [2]uint32{3, 8}, 0},
+		"it has all the span's seconds too":   {[2]uint32{3, 4}, [2]uint32{3, 8}, 0},
+		"the archive lacks one second of two": {[2]uint32{1, 3}, [2]uint32{5, 8}, 1},
+	} {
+		var listed []catalogue.Item
+		for i, seconds := range [][2]uint32{c.first, c.backup} {
+			for second := seconds[0]; second <= seconds[1]; second++ {
+				seq := chunk.Number(uint32(1+i), second)
+				file := &catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: int64(second) * int64(time.Second)}
+				file.Facts.Start, file.Facts.Pictures.Print = catalogue.Keyframe, second
+				file.Facts.Link = chain.Record{After: uint64(i) * chunk.Number(1, seconds[0]-1)}.Link()
+				listed = append(listed, catalogue.Item{File: file, Entry: &catalogue.Entry{Telescope: catalogue.Stream}})
+			}
+		}
+		n := numbering{first: listed[0].Seq, last: listed[len(listed)-1].Seq, clocks: chain.ClocksOf(listed)}
+		part := chain.PartOf(listed, chain.Options{Clocks: n.clocks})
+		n.take(listed, part)
+		var written []chain.Place
+		for _, it := range part.Show {
+			written = append(written, it.Place())
+		}
+		if got := n.gaps(written); len(got) != c.gaps {
+			t.Errorf("%s: the gaps are %v", name, got)
 		}
 	}
 }

@@ -156,7 +156,7 @@ func (h *Hub) State(state playout.State) { h.add(event{kind: record.State, state
 // Gap reports that the chunks from and to, and all between, will not be played.
 func (h *Hub) Gap(from, to uint64) { h.add(event{kind: record.Gap, from: from, to: to}) }
 
-// Chunk plays a verified chunk. Numbers rise, and those passed over were given to Gap.
+// Chunk plays a verified chunk. Numbers rise, and those passed over were given to Gap if any picture is missing.
 func (h *Hub) Chunk(c *chunk.Chunk) {
 	h.add(event{kind: record.Chunk, from: c.Seq, to: c.Seq, chunk: c})
 }

@@ -33,7 +33,7 @@ func (r *rejoin) passesOver(e event) bool {
 		return false
 	}
 	if epoch := chunk.EpochOf(e.chunk.Seq); epoch != r.epoch || e.picture != r.picture {
-		*r = rejoin{epoch: epoch, picture: e.picture} // a takeover's gap lacks nothing
+		*r = rejoin{epoch: epoch, picture: e.picture} // the delays of another origin or picture say nothing of this one's
 	}
 	delay := e.at.Sub(time.Unix(0, int64(e.chunk.Time)))
 	if len(r.delays) > 0 && e.at.Sub(r.gapAt) < rejoinFor && delay-slices.Sorted(slices.Values(r.delays))[len(r.delays)/2] > rejoinLate {

@@ -36,13 +36,15 @@ type Entry struct {
 	Late     bool // a sender brought it afterwards
 	// Rejoins says that it is a sender's next second after the entry before, though its number is not the next.
 	Rejoins bool
+
+	cut bool // at a keyframe inside it
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped, or its pictures may have paused.
 // A slow camera's picture with no sound reads the next as well, and a stretch's last B-frames read those before them.
-// Lists and segments also read the two chunks at a change of runs that they depend on.
+// Lists and segments also read the two chunks at a change of runs that they depend on, and those from a gap to the next keyframe.
 type Replay struct {
 	Entries []Entry // in the show's order
 	// Listed, unless it is nil, holds those of them that the playlist is to have.
@@ -69,6 +71,9 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name := path.Base(r.URL.Path)
 	seq, isInit, ok := parseFileName(withoutMarks.Replace(name))
 	rp, i, found := rp.around(seq)
+	if ok && found {
+		rp = rp.withInnerKeyframeFor(r.Context(), i, strings.Contains(name, firstMark))
+	}
 	key := rp.keyframeOf(i)
 	if !ok || !found || key < 0 {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
@@ -166,7 +171,7 @@ func (rp Replay) step(i int) time.Duration {
 // So such a chunk, and the last of a stretch, are taken to be as long as usual.
 func (rp Replay) length(i int) time.Duration {
 	step := rp.step(i + 1)
-	if step == 0 || step < shortestChunk && !rp.resumes(i+1) {
+	if step == 0 || step < shortestChunk && !rp.resumes(i+1) && !rp.Entries[i].cut {
 		return rp.usualLength(i)
 	}
 	return max(step, shortestChunk)
@@ -242,7 +247,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	for i, e := range whole.Entries {
 		whole.indexes[e.Seq] = i
 	}
-	rp = whole.listed(r.URL.Query().Get("skip"))
+	rp = whole.listed(r.URL.Query().Get("skip")).withInnerKeyframes(r.Context())
 	list := playlist{ended: true}
 	var entries []int // of the items
 	initURI, opening := "", 0

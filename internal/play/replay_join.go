@@ -139,7 +139,7 @@ func (rp Replay) decodable() []bool {
 func (rp Replay) Playable(ctx context.Context) map[uint64]bool {
 	rp.read = map[uint64]media.Content{}
 	rp.joined = rp.joinFinder(ctx)
-	rp = rp.withoutStrays(0, len(rp.Entries)).listed("")
+	rp = rp.withoutStrays(0, len(rp.Entries)).listed("").withInnerKeyframes(ctx)
 	playable := map[uint64]bool{}
 	for i, can := range rp.decodable() {
 		playable[rp.Entries[i].Seq] = can

@@ -66,7 +66,7 @@ func (e *Export) add(seq uint64, data []byte, continues bool) error {
 	c, isVideo := givenChunk{content, seq, e.last, continues}, err == nil
 	e.begun, e.last = true, seq
 	goesOn := isVideo && c.goesOn()
-	if len(e.waiting) > 0 && len(e.waiting) < maxWaiting && goesOn && c.Settings == nil {
+	if len(e.waiting) > 0 && len(e.waiting) < SettingsReach && goesOn && c.Settings == nil {
 		e.waiting = append(e.waiting, c)
 		return nil
 	}
@@ -90,7 +90,7 @@ func (e *Export) splice(c givenChunk, mayWait bool) error {
 	seq, content, continues := c.seq, c.Content, c.continues && e.splicer.started && e.splicer.seq == c.after
 	decoded := e.splicer.lineage
 	seg, left := e.splicer.add(seq, content, continues)
-	if seg == nil && mayWait && left.repeated == 0 && c.firstKeyframe() > 0 && e.ledger.whySkipped(content) == NoKeyframe {
+	if seg == nil && mayWait && left.repeated == 0 && c.FirstKeyframe() > 0 && e.ledger.whySkipped(content) == NoKeyframe {
 		e.waiting = append(e.waiting, c)
 		return nil
 	}

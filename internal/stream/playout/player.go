@@ -311,7 +311,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	if p.lag > MaxLag {
 		p.report(Behind)
 	}
-	if p.Played != 0 && seq > p.Played+1 {
+	if p.Played != 0 && seq > p.Played+1 && !chain.Seamless(p.Newest(), c) {
 		if p.Gaps++; c.Run != p.run || !chunk.Follows(p.Played, seq) {
 			p.Skips++
 		}

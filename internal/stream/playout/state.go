@@ -28,6 +28,7 @@ type Sink interface {
 	// State reports a change of state.
 	State(State)
 	// Gap reports that chunks from..to, both included, will never be played. The next Play follows it.
+	// There is none where the numbers jump to another run, and chain.Seamless proves that no picture is missing.
 	Gap(from, to uint64)
 	// Play hands over a verified chunk. Numbers rise strictly.
 	Play(*chunk.Chunk)

@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -56,6 +57,7 @@ func newScreen(full playout.Sink, cfg ViewerConfig) screen {
 // place is where a chunk lies in the source.
 type place struct {
 	chunk.Moment
+	chunk       *chunk.Chunk // nil if an earlier process played it
 	run         uint64
 	began       unit.Instant  // on the local clock
 	uncertainty time.Duration // by which that may be too early
@@ -69,7 +71,7 @@ type played struct {
 
 func (s *screen) played(c *chunk.Chunk, picture chunk.Picture) played {
 	began, uncertainty := s.began(picture)
-	return played{c, place{c.Moment(), c.Run, began, uncertainty}}
+	return played{c, place{c.Moment(), c, c.Run, began, uncertainty}}
 }
 
 // precedes reports whether c is a later second. After a takeover, a higher number may repeat one.
@@ -165,15 +167,15 @@ func (s *screen) advance(now unit.Instant) unit.Instant {
 // retireSmall ends the small picture's turn, and reports the seconds before upAt that it has not brought.
 func (s *screen) retireSmall() {
 	if s.standsIn {
-		s.reportSmallGap(s.upAt.Seq)
+		s.reportSmallGap(s.upAt)
 	}
 	s.standsIn, s.lastSmall = false, s.lastFull
 	s.tellSmall(Unused)
 }
 
-func (s *screen) reportSmallGap(next uint64) {
-	if last := s.lastSmall.Seq; last != 0 && next > last+1 {
-		s.small.Gap(last+1, next-1)
+func (s *screen) reportSmallGap(next place) {
+	if last := s.lastSmall; last.Seq != 0 && next.Seq > last.Seq+1 && !chain.Seamless(last.chunk, next.chunk) {
+		s.small.Gap(last.Seq+1, next.Seq-1)
 	}
 }
 
@@ -255,7 +257,7 @@ func (s *screen) passSmall(c played) {
 	if !live && !waiting(s.smallState) { // a waiting node's word follows this chunk
 		s.tellSmall(s.smallState)
 	}
-	s.reportSmallGap(c.Seq)
+	s.reportSmallGap(c.at)
 	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = c.at, max(s.shown, c.Seq), true, true
 	s.small.Play(c.Chunk)
 	if live { // which is true of the screen only now
