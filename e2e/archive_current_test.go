@@ -17,7 +17,11 @@ func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed
 	const item = "east/lights/3.fits"
 	link, out := archiveCommand(t, 0, "link", o.origin.Link)[0].Link, filepath.Join(dir, "mirror")
 	o.origin.kill()
-	archiveText(t, "get", link, "--out", out)
+	o.refused("may have more or newer items", "get", link, "--out", out)
+	o.expectFiles(os.DirFS(out), o.files)
+	o.refused("may have more or newer items", "get", link, "east/lights", "--out", out)
+	archiveText(t, "get", link, item, "--out", out)
+	archiveText(t, "get", link, "--out", out, "--accept-doubt")
 	// For all that these keepers know, others have a correction and a later file.
 	writeOld(t, filepath.Join(out, item), []byte("corrected"))
 	writeOld(t, filepath.Join(out, "east/later"), []byte("later"))

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,10 +74,12 @@ func TestReadersSayWhenASpanRestsOnUnsureDates(t *testing.T) {
 	setAt := time.Now().Add(time.Duration(ahead.Load())).UTC().Format(time.RFC3339)
 	ahead.Add(int64(5 * time.Second))
 	saysSo := func(command string, flags ...string) bool {
-		said, _ := umbra(t, append([]string{"archive", command, origin.Link, "--to", setAt}, flags...)...).CombinedOutput()
-		return bytes.Contains(said, []byte("may pick the wrong seconds"))
+		said, err := umbra(t, append([]string{"archive", command, origin.Link, "--to", setAt}, flags...)...).CombinedOutput()
+		return bytes.Contains(said, []byte("may pick the wrong seconds")) && (err == nil) == slices.Contains(flags, "--accept-doubt")
 	}
 	eventually(t, "ls to say so", func() bool { return saysSo("ls", "--stream") })
+	eventually(t, "ls to accept it", func() bool { return saysSo("ls", "--stream", "--accept-doubt") })
+	eventually(t, "get to say so", func() bool { return saysSo("get", "--stream", "--out", t.TempDir()) })
 	eventually(t, "export to say so", func() bool { return saysSo("export", "--out", filepath.Join(t.TempDir(), "show.mp4")) })
 }
 

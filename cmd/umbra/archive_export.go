@@ -51,7 +51,7 @@ func newArchiveExport() *cobra.Command {
 					p.keepSentBy(telescope)
 				}
 				p.reportUnsureDates(want.from, want.to)
-				opt := chain.Options{Clocks: numbers.clocks, Order: order, SeekRepeats: true, EverySender: oneTelescope}
+				opt := chain.Options{Clocks: numbers.clocks, Tails: chain.TailsOf(p.items), Order: order, SeekRepeats: true, EverySender: oneTelescope}
 				whole, want := p.items, want.fromChunkStart(p.items, opt)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
 				opt.Read = new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
@@ -66,12 +66,17 @@ func newArchiveExport() *cobra.Command {
 					return errors.New("the archive has none of the stream in that span")
 				}
 				doubts := want.doubtsAbout(part.Show, whole, p.doubts)
-				doubt := p.reportNotes(append(part.Notes, doubts.Notes()...), orderChosen)
-				return cmp.Or(p.export(out, numbers, part.Continues), doubt)
+				lost := p.reportNotes(append(part.Notes, doubts.Notes()...), orderChosen)
+				gaps, err := p.export(out, numbers, part.Continues)
+				if gaps == 0 && want.endsWithin(whole) { // the chunks themselves show that the span has no others
+					p.mayLackItems = false
+				}
+				return cmp.Or(err, lost)
 			})
 		},
 	}
 	flags.archiveFlags.add(cmd)
+	flags.addAcceptDoubt(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write")
 	cmd.Flags().StringVar(&from, "from", "", "the first chunk: a `TIME` as in 2027-08-02T10:05 (UTC), or its number")
 	cmd.Flags().StringVar(&to, "to", "", "the last chunk: a `TIME`, or its number")
@@ -93,13 +98,13 @@ func (p *picked) keepSentBy(telescope string) {
 	}
 }
 
-// export writes the picked chunks, and reports as gaps the other numbers. It leaves out a chunk that is listed but cannot be fetched, and then fails.
+// export writes the picked chunks, and reports and counts its gaps. It leaves out a chunk that is listed but cannot be fetched, and then fails.
 // continues is as in chain.Part.
-func (p *picked) export(out string, numbers numbering, continues []bool) (err error) {
+func (p *picked) export(out string, numbers numbering, continues []bool) (gaps int, err error) {
 	partial := filepath.Join(filepath.Dir(out), ".umbra-"+rand.Text()+".part")
 	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
-		return err
+		return gaps, err
 	}
 	defer os.Remove(partial)
 	defer file.Close()
@@ -133,22 +138,23 @@ func (p *picked) export(out string, numbers numbering, continues []bool) (err er
 		return add(it.Seq, f.Bytes())
 	})
 	if err != nil {
-		return err
+		return gaps, err
 	}
-	gaps := p.reportGaps(numbers.gaps(written))
+	gaps = p.reportGaps(numbers.gaps(written))
 	report, err := mp4.Finish()
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return err
+		return gaps, err
 	}
 	if err := refuseExisting(out); err != nil { // another program may have taken the name meanwhile
-		return err
+		return gaps, err
 	}
 	if err := os.Rename(partial, out); err != nil {
-		return err
+		return gaps, err
 	}
 	lost := p.reportOmissions(mp4.Omissions())
 	if report.RateChanges > 0 {
 		fmt.Fprintf(p.cmd.ErrOrStderr(), "The sound's sample rate changes at chunk %d. A browser stops there or plays at the wrong pitch, so use mpv, or export the parts apart with --from and --to.\n", report.FirstRateChange)
+		p.doubt(errors.New("the file was written, but browsers cannot play all of it"))
 	}
 	p.flags.print(p.cmd, struct {
 		Event string `json:"event"`
@@ -157,7 +163,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool) (err er
 		media.ExportReport
 	}{"done", out, gaps, report}, "%s: %v of video, %s, %s left out for want of a keyframe",
 		out, report.Length.Round(time.Second), count(gaps, "gap"), count(report.Skipped, "chunk"))
-	return lost
+	return gaps, lost
 }
 
 func refuseExisting(path string) error {

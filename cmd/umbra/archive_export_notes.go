@@ -13,7 +13,7 @@ var noteTexts = map[chain.Kind]string{
 	chain.Fork:        "two origins had different pictures at once. The file has these, and the other origin's",
 	chain.Repeat:      "their pictures may come twice. A recording was played again, one origin's clock or feed was far behind the other's, or a second sender goes back to its keyframe",
 	chain.Unordered:   "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
-	chain.Undated:     "their dates are from a sender's clock that was never compared with an origin's, so they may be in the wrong place. If that clock was right, add --order time",
+	chain.Undated:     "their dates are from a clock that was never compared with the one that dated the show then, so they may be in the wrong place. If both were right, add --order time",
 	chain.Unaired:     "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
 	chain.Rivals:      "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
 	chain.Late:        "not seen live: their sender brought them later. The file has them in their place",
@@ -63,27 +63,29 @@ func parseOrder(text string) (order chain.Order, chosen bool, err error) {
 	return order, false, fmt.Errorf("--order is time or number, not %q", text)
 }
 
-// reportNotes prints where the show is not plain. It returns an error if the file lacks seconds that were on air, or may have them twice or out of order.
-func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error) {
+var errMayLackSeconds = errors.New("the file was written, but lacks chunks that may have been on air")
+
+// noteDoubts has the kinds of note that leave it unproven that the file is the show.
+var noteDoubts = map[chain.Kind]error{
+	chain.Unordered:   errors.New("the file was written by the chunks' numbers, but their true order is unknown"),
+	chain.Undated:     errors.New("the file was written, but the true time of some of its seconds is unknown"),
+	chain.MaybeOffAir: errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it"),
+	chain.Repeat:      errors.New("the file was written, but it may have seconds twice: watch it, and leave those out with --from and --to"),
+	chain.Rivals:      errMayLackSeconds,
+	chain.MaybeOnAir:  errMayLackSeconds,
+}
+
+// reportNotes prints where the show is not plain, and notes the doubts that this leaves. It returns an error if chunks were left out for no known reason.
+func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (lost error) {
 	for _, n := range notes {
-		switch {
-		case (n.Kind == chain.Unordered || n.Kind == chain.Undated) && orderChosen:
+		if (n.Kind == chain.Unordered || n.Kind == chain.Undated) && orderChosen {
 			continue
-		case n.Kind == chain.Unordered:
-			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
-		case n.Kind == chain.Undated:
-			doubt = errors.New("the file was written, but the true time of some of its seconds is unknown")
-		case n.Kind == chain.MaybeOffAir:
-			doubt = errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it")
-		case n.Kind == chain.Repeat:
-			doubt = errors.New("the file was written, but it may have seconds twice: watch it, and leave those out with --from and --to")
-		case n.Kind == chain.Unaccounted:
-			doubt = errUnaccounted
-		case n.Kind == chain.Rivals || n.Kind == chain.MaybeOnAir:
-			doubt = errors.New("the file was written, but lacks chunks that may have been on air")
+		}
+		if p.doubt(noteDoubts[n.Kind]); n.Kind == chain.Unaccounted {
+			lost = errUnaccounted
 		}
 		event := map[string]any{"event": n.Kind, "from": n.From, "to": n.To, "chunks": n.To - n.From + 1}
 		p.flags.print(p.cmd, event, "chunks %d to %d: %s", n.From, n.To, noteTexts[n.Kind])
 	}
-	return doubt
+	return lost
 }

@@ -44,6 +44,7 @@ func newArchiveGet() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	flags.addAcceptDoubt(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "the `DIR` to write below")
 	cmd.Flags().StringVar(&receiptFile, "receipt", "", "also write a receipt `FILE`, for 'verify --dir'")
 	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite files that differ from the archive's, if its list is current")

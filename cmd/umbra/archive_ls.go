@@ -28,6 +28,7 @@ func newArchiveLs() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	flags.addAcceptDoubt(cmd)
 	return cmd
 }
 

@@ -29,6 +29,7 @@ type pickFlags struct {
 	needsNewest                           bool // the command fails for a name whose newest version is unknown
 	namesDoubts                           bool // the command itself names the chunks that may be from off air
 	keepSigned                            bool // the command needs the entries as they were signed
+	failsOnDoubt, acceptsDoubt            bool // the command has the flag --accept-doubt, and was given it
 }
 
 func (f *pickFlags) add(cmd *cobra.Command) {
@@ -108,6 +109,9 @@ type picked struct {
 	unsureDates client.UnsureDates
 	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
+	// mayLackItems says that the command needs a whole list, and that neither an origin nor a closed archive stands behind this one.
+	mayLackItems bool
+	unproven     error // why the result may be wrong
 }
 
 // run opens SOURCE [ITEM...] and gives use the items. It fails if any ITEM is
@@ -144,8 +148,13 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		mayPage := len(wanted) <= 1 && len(filters) == 1
 		found, err := p.selectItems(filter, keep, mayPage)
 		lacksSome := p.pages == nil && (len(found.Items) == 0 || len(filter.Unmatched(found.Items)) > 0)
-		if err == nil && lacksSome && p.fromLink() && !found.Coverage.Current && p.OriginMayConfirm(cmd.Context()) {
-			found, err = p.selectItems(filter, keep, mayPage)
+		if err == nil && p.fromLink() && !found.Coverage.Current && (lacksSome || p.needsWholeList(filter, found.Items)) {
+			// An origin that has been off for long confirms no list until its operator vouches, but it gives all that it has.
+			if p.OriginMayConfirm(cmd.Context()) {
+				found, err = p.selectItems(filter, keep, mayPage)
+			} else if p.needsWholeList(filter, found.Items) {
+				p.mayLackItems = true
+			}
 		}
 		if f.needsNewest {
 			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
@@ -157,7 +166,9 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		p.doubts, p.unsureDates = found.Doubts, found.UnsureDates
 		p.reportUnsureDates(filter.From, filter.To)
 		if caveat := p.doubts.Caveat(filter); caveat != "" && !f.namesDoubts {
-			f.note(cmd, caveat)
+			if f.note(cmd, caveat); !f.listsOnly {
+				p.doubt(errUnsureAir)
+			}
 		}
 		coverage := found.Coverage
 		if i > 0 {
@@ -212,7 +223,10 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 	if err == nil && p.failed > 0 {
 		err = fmt.Errorf("%s failed", count(p.failed, "item"))
 	}
-	return err
+	if p.mayLackItems {
+		p.doubt(errNotCurrent)
+	}
+	return cmp.Or(err, p.doubtsFail())
 }
 
 func (p *picked) moments() ([]catalogue.Moment, error) {
@@ -220,13 +234,6 @@ func (p *picked) moments() ([]catalogue.Moment, error) {
 		return nil, errors.New("a moment's name needs the archive: give its time instead")
 	}
 	return client.Moments(p.cmd.Context(), p.Remote)
-}
-
-// reportUnsureDates says so if the chunks that a span of time picks depend on dates that may be wrong.
-func (p *picked) reportUnsureDates(from, to int64) {
-	if caveat := p.unsureDates.Caveat(from, to); caveat != "" {
-		p.flags.note(p.cmd, caveat)
-	}
 }
 
 // reportUnordered says of which names the newest version is unknown. That fails a command which hands out or checks files.

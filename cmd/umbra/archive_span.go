@@ -95,6 +95,11 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 	return inside, first, last
 }
 
+// endsWithin reports whether the show is known to reach the span's end.
+func (s chunkSpan) endsWithin(show []catalogue.Item) bool {
+	return slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq >= s.last || it.Time > s.to })
+}
+
 // cutWithLate is cut, and adds the seconds that senders brought later for the span's time. Their numbers are above all that was on air then.
 func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
 	inside, first, last = s.cut(show)

@@ -13,7 +13,6 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 	"umbra/internal/tree/pictures"
-	"umbra/lab/knownbug"
 )
 
 func TestChunksOnTheSideOfASplitWithNobodyCountAsUnseen(t *testing.T) {
@@ -217,5 +216,5 @@ func TestTheReplayHasWhatViewersFetchedJustBeforeTheirOriginDied(t *testing.T) {
 	}
 	w.first.Node = nil
 	w.run(5 * time.Second)
-	knownbug.Open(t, "If an origin that had no viewers fails within about a second of getting some, the replay can have the other origin's pictures in place of those that they fetched from it.", w.leftOutOf(viewer.seqs))
+	w.expectAired(viewer.seqs)
 }

@@ -222,7 +222,40 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	if j.archive.LeadsIn(s.ID) {
 		return needed
 	}
-	choices := j.choices.Redated(func(d director.ChoiceDate) unit.Instant { return j.dateOfChoice(d, s.Former.Run, made) })
+	dated := j.choices.Redated(func(d director.ChoiceDate) unit.Instant { return j.dateOfChoice(d, s.Former.Run, made) })
+	most := j.needBy(dated, s, made)
+	// Dates cannot show which of the unplaced choices came before the second. It is needed if it was after any of them.
+	unplaced := j.unplacedChoices(dated, s.Former.Run, made)
+	for last := range unplaced {
+		most = max(most, j.needBy(dated.Redated(func(d director.ChoiceDate) unit.Instant {
+			if i := slices.Index(unplaced, d.Key); i > last {
+				return unit.Never
+			} else if i >= 0 {
+				return 0
+			}
+			return d.At
+		}), s, made))
+	}
+	return most
+}
+
+// unplacedChoices returns, in their order, those that may have come before or after a second, because their clock never met the second's.
+// former is as in dateOfChoice. The choices from before that clock's first are known to be earlier.
+func (j judge) unplacedChoices(dated director.Choices, former uint64, made unit.Instant) (unplaced []decision.Key) {
+	reached := former == 0
+	for _, d := range dated.Dates() {
+		reached = reached || d.Clock == former || d.SetBack
+		since, known := j.knownSince(d.Key)
+		earlier := d.At == 0 || known && j.now().Add(-time.Since(since)) <= made
+		if reached && !earlier && d.Clock != 0 && d.Clock != former && !j.node.HasMetClock(d.Clock) {
+			unplaced = append(unplaced, d.Key)
+		}
+	}
+	return unplaced
+}
+
+// needBy is needFor with choices whose dates are on the second's clock.
+func (j judge) needBy(choices director.Choices, s sent.Second, made unit.Instant) need {
 	switch min(choices.StandingOf(s.Telescope, made), choices.StandingOf(s.Telescope, made.Add(s.Span))) {
 	case director.Chosen:
 		return needed

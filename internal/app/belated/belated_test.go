@@ -1,7 +1,6 @@
 package belated
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,8 +13,10 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
-	"umbra/lab/knownbug"
 )
+
+// present is the clock of these tests' origin.
+var present = new(failover.Broadcaster).ClockRun()
 
 // A cut is one by the operator. Its date is its version, unless that is given.
 type cut struct {
@@ -58,7 +59,7 @@ func expectChosen(t *testing.T, j judge, former sent.FormerClock, at unit.Instan
 func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
 	const then = 3700e9
 	j := judge{local: 200e9, choices: choicesOf(
-		cut{"south", then - 9e9, then - 9e9, 1}, cut{"north", then, then, 1}, cut{"east", then + 1, 130e9, 2}, cut{"west", then + 2, 150e9, 2},
+		cut{"south", then - 9e9, then - 9e9, 1}, cut{"north", then, then, 1}, cut{"east", then + 1, 130e9, present}, cut{"west", then + 2, 150e9, present},
 	)}
 	for at, chosen := range map[unit.Instant]string{120e9: "north", 140e9: "east", 199e9: "west"} {
 		expectChosen(t, j, sent.FormerClock{}, at, chosen)
@@ -70,7 +71,7 @@ func TestAClockThatWasSetBackMakesNoTelescopeWanted(t *testing.T) {
 
 // The backup has taken over with a clock that is an hour ahead. By the former clock, its cuts are still to come.
 func TestASecondOnAFormerClockIsJudgedThoughItsTelescopeIsCutToLater(t *testing.T) {
-	j := judge{local: 3700e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"west", 3680e9, 3680e9, 2}, cut{"north", 3690e9, 0, 0})}
+	j := judge{local: 3700e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"west", 3680e9, 3680e9, present}, cut{"north", 3690e9, 0, 0})}
 	for at, chosen := range map[unit.Instant]string{60e9: "east", 85e9: "west", 95e9: "north"} {
 		expectChosen(t, j, sent.FormerClock{Run: 1, Step: time.Hour}, at, chosen)
 	}
@@ -180,9 +181,15 @@ func TestACutFromBeforeARestartHoldsAfterTheClockHasMadeUpTheTime(t *testing.T) 
 // The same, but the origin has just restarted again.
 func TestACutFromBeforeTwoRestartsHoldsAfterTheClockHasMadeUpTheTime(t *testing.T) {
 	j := judge{node: new(failover.Broadcaster), local: 120e9, archive: picturesUntil{}, knownSince: knownFor(0), choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
-	var seen error
-	if j.needFor(sent.Second{Telescope: "north"}, 60e9) != needed {
-		seen = errors.New("north is not wanted")
+	for telescope, want := range map[string]need{"north": needed, "east": needed, "west": needless} {
+		if got := j.needFor(sent.Second{Telescope: telescope}, 60e9); got != want {
+			t.Errorf("the need for %s is %d, not %d", telescope, got, want)
+		}
 	}
-	knownbug.Open(t, "If an origin restarts with its clock set back, and again after the clock has made up that time, a second from in between can be judged by the wrong cut.", seen)
+}
+
+// The sender had reached the second of three runs, so its seconds are later than all cuts of the first.
+func TestTwoPlainRestartsMakeNoPassedOverTelescopeWanted(t *testing.T) {
+	j := judge{local: 200e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
+	expectChosen(t, j, sent.FormerClock{Run: 2, Step: time.Millisecond}, 150e9, "north")
 }

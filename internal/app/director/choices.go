@@ -113,6 +113,14 @@ func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
 	return choices
 }
 
+// Dates returns when each choice was made.
+func (choices Choices) Dates() (dates []ChoiceDate) {
+	for _, c := range choices {
+		dates = append(dates, c.when)
+	}
+	return dates
+}
+
 // Redated returns the choices with other dates, in the same order.
 func (choices Choices) Redated(date func(ChoiceDate) unit.Instant) Choices {
 	choices = slices.Clone(choices)

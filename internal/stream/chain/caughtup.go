@@ -14,9 +14,21 @@ import (
 const caughtUpWithin = 7500 * time.Millisecond
 
 // CaughtUp reports for each of some chunks, which are sorted by number, whether viewers may have played it though it is marked as unseen.
-func CaughtUp[C Placed](chunks []C) []bool { return caughtUp(placesOf(chunks)) }
+func CaughtUp[C Placed](chunks []C) []bool {
+	caught, _ := caughtUp(placesOf(chunks))
+	return caught
+}
 
-func caughtUp(places []Place) []bool {
+// Tails has the numbers of the unseen chunks at the ends of runs that viewers could still fetch. No later chunk shows whether any came, so none is left out as unaired.
+type Tails map[uint64]bool
+
+// TailsOf takes all of a broadcast's chunks, sorted by number.
+func TailsOf[C Placed](chunks []C) Tails {
+	_, tails := caughtUp(placesOf(chunks))
+	return tails
+}
+
+func caughtUp(places []Place) ([]bool, Tails) {
 	type runName struct {
 		clock string
 		epoch uint32
@@ -33,25 +45,34 @@ func caughtUp(places []Place) []bool {
 		}
 		switch tookOver := firstRun[run.clock] != run.epoch; {
 		case !p.Unseen:
-			markCaughtUp(places, unseen[run], p, caught)
+			for _, i := range inReach(places, unseen[run], p) {
+				caught[i] = true
+			}
 			unseen[run], shown[run] = nil, true
 		case shown[run] || !tookOver: // a takeover begins with chunks for the archive alone, and never marks the first that it shows
 			unseen[run] = append(unseen[run], i)
 		}
 	}
-	return caught
+	tails := Tails{}
+	for _, last := range unseen {
+		for _, i := range inReach(places, last, Place{}) {
+			tails[places[i].Seq] = true
+		}
+	}
+	return caught, tails
 }
 
-// markCaughtUp marks the last of the unseen chunks that come before a seen one. Its viewers may have come as soon as the last of them began.
-func markCaughtUp(places []Place, unseen []int, next Place, caught []bool) {
-	for _, i := range slices.Backward(unseen) {
+// inReach returns those of a run's unseen chunks that viewers could fetch if they came as the last of them began. next is the chunk after that one, or zero.
+func inReach(places []Place, unseen []int, next Place) []int {
+	for at, i := range slices.Backward(unseen) {
 		p, length := places[i], time.Second
 		if next.Follows(p) {
 			length = min(next.Time.Sub(p.Time), media.MaxSpan.Duration())
 		}
 		if places[unseen[len(unseen)-1]].Time.Sub(p.Time.Add(length)) > caughtUpWithin {
-			return
+			return unseen[at+1:]
 		}
-		caught[i], next = true, p
+		next = p
 	}
+	return unseen
 }

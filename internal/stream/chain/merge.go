@@ -10,6 +10,7 @@ type merger struct {
 	show   []*slot
 	notes  notes
 	finder finder
+	tails  Tails
 }
 
 // add merges a run into the show. Its twins join their slots, and its other chunks get slots of their own between those.
@@ -34,7 +35,7 @@ func (m *merger) add(r *run) {
 	for i := range r.seconds {
 		n := &r.seconds[i]
 		switch position := n.slot.position; {
-		case position == unplaced && n.Unseen && (!r.late || earlier.hasNoHole(n)) && earlier.displaces(n):
+		case position == unplaced && n.Unseen && !m.tails[n.Seq] && (!r.late || earlier.hasNoHole(n)) && earlier.displaces(n):
 			m.noteUnaired(n)
 		case position == unplaced:
 			fresh = append(fresh, n)
@@ -148,7 +149,8 @@ func comesBefore(s, before *second, stretch []*second) bool {
 func (m *merger) keep(l *slot, stretch []*second, r *run, own calendar) {
 	s := l.twins[0]
 	if l.taken != r && !r.late && r.beside(s.run) && !r.continues(s) {
-		if !l.seen && !s.run.late && own.displaces(s) {
+		inTail := slices.ContainsFunc(l.numbers, func(seq uint64) bool { return m.tails[seq] })
+		if !l.seen && !inTail && !s.run.late && own.displaces(s) {
 			m.noteUnaired(s)
 			return
 		}

@@ -100,11 +100,11 @@ func TestASecondThatOneRunMisdatesDisplacesNoOther(t *testing.T) {
 }
 
 func TestUnseenPicturesDoNotFillTheTimeOfALongExposure(t *testing.T) {
-	places := recorded(Record{}, stretch{7, 1, 1, 0, "abCDEFGHIJKLMNOPQRSTUVW"}, stretch{7, 2, 3, 2, "xyz"})
+	places := recorded(Record{}, stretch{7, 1, 1, 0, "abCDEFGHIJKLMNOPQRSTUVW.........Ö"}, stretch{7, 2, 3, 2, "xyz"})
 	for i := range 3 {
 		places[len(places)-3+i].Time = unit.Instant(2+10*i) * unit.Instant(time.Second)
 	}
-	expect(t, places, "abxyz", "unaired cdefghijklmnopqrstuvw")
+	expect(t, places, "abxyzö", "unaired cdefghijklmnopqrstuvw") // the last is so late that no viewer could fetch the others
 }
 
 func TestARunThatIsDatedBeforeLowerNumbersIsNamedUnlessItKnewThem(t *testing.T) {

@@ -40,8 +40,10 @@ type run struct {
 	fills *slot
 	rank  int // in the order in which the runs are merged
 	clock *clock
-	loops map[uint32]bool // nil until inLoop needs it
-	alike map[*run]bool   // what sharesPictures has found
+	// clockIsTrue says that the user vouches for all clocks, so that dates can be compared though those never met.
+	clockIsTrue bool
+	loops       map[uint32]bool // nil until inLoop needs it
+	alike       map[*run]bool   // what sharesPictures has found
 	// skew is how far its dates are from those of a run that it shares no cut with. Its origin could not measure that.
 	skew time.Duration
 }

@@ -16,7 +16,7 @@ const (
 	Repeat Kind = "possible-repeat"
 	// Unordered is for chunks that are dated before some with lower numbers, where no record says which came first.
 	Unordered Kind = "order-unknown"
-	// Undated is for a sender's seconds whose dates are from a clock that was never compared with the broadcast's. They are placed by those dates.
+	// Undated is for a sender's seconds whose dates are from a clock that was never compared with the one that dated the show then.
 	Undated Kind = "date-unknown"
 	// Unaired is for chunks that are left out because the audience was given others at that time.
 	Unaired Kind = "unaired"
@@ -81,13 +81,14 @@ func Show[C Placed](chunks []C) ([]C, []Note) { return ShowWith(chunks, nil) }
 
 // ShowWith is Show for a caller that can read chunks.
 func ShowWith[C Placed](chunks []C, read Reader) ([]C, []Note) {
-	part := PartOf(chunks, Options{Clocks: ClocksOf(chunks), Read: read})
+	part := PartOf(chunks, Options{Clocks: ClocksOf(chunks), Tails: TailsOf(chunks), Read: read})
 	return part.Show, part.Notes
 }
 
 // Options say how PartOf puts a show together.
 type Options struct {
 	Clocks Clocks // of all the broadcast's chunks
+	Tails  Tails  // likewise
 	Order  Order
 	Read   Reader // may be nil
 	// SeekRepeats has Read get the first and last chunks of each run, to find pictures that the other origin has at any other date.
@@ -115,7 +116,7 @@ func PartOf[C Placed](chunks []C, opt Options) Part[C] {
 }
 
 func showOf(places []Place, opt Options) ([]*second, []Note) {
-	m := merger{finder: finder{read: opt.Read, tried: map[[2]*second]bool{}}}
+	m := merger{tails: opt.Tails, finder: finder{read: opt.Read, tried: map[[2]*second]bool{}}}
 	all := m.withUniqueNumbers(places)
 	runs := slices.DeleteFunc(runsOf(all, opt.Clocks), (*run).isSentLate)
 	keepTogether(runs)
@@ -129,7 +130,7 @@ func showOf(places []Place, opt Options) ([]*second, []Note) {
 		}
 		m.add(r)
 	}
-	chosen := inDecodingOrder(m.withTapes(withoutCovered(choose(m.show)), all, opt.EverySender))
+	chosen := inDecodingOrder(m.withTapes(withoutCovered(choose(m.show)), all, opt))
 	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
 		m.noteRepeats(chosen)
 	}
@@ -146,7 +147,7 @@ func (m *merger) withUniqueNumbers(places []Place) []second {
 	seconds := make([]second, 0, len(places))
 	var last Place
 	var record Record
-	caught := caughtUp(places)
+	caught, _ := caughtUp(places)
 	for i, p := range places {
 		p.Unseen = p.Unseen && !p.CaughtUp && !caught[i]
 		if i > 0 && p.Seq <= last.Seq+1 && !p.Follows(last) {

@@ -13,7 +13,10 @@ import (
 // longest chunk and in its tape's order. One is left out only where the show has another source.
 
 // withTapes takes the show that the runs give, and all chunks.
-func (m *merger) withTapes(show []*second, all []second, everySender bool) []*second {
+func (m *merger) withTapes(show []*second, all []second, opt Options) []*second {
+	for i := range all {
+		all[i].run.clockIsTrue = opt.Order == ByDate
+	}
 	tapes, best := tapesOf(show, all)
 	wasLive := map[sent.ID]bool{} // in any part, though its best chunk may be a late one
 	for i := range all {
@@ -25,7 +28,7 @@ func (m *merger) withTapes(show []*second, all []second, everySender bool) []*se
 		aired := false
 		for _, s := range tape {
 			aired = aired || wasLive[s.sent]
-			s.competes = aired && !everySender
+			s.competes = aired && !opt.EverySender
 		}
 	}
 	// If several telescopes have pictures for a hole, it goes to the one that was on air before it.
@@ -42,7 +45,26 @@ func (m *merger) withTapes(show []*second, all []second, everySender bool) []*se
 			}
 		}
 	}
+	if opt.Order == ByNumber {
+		m.noteMisdated(show)
+	}
 	return show
+}
+
+// noteMisdated names the late seconds that follow chunks of another clock, though they are dated before those, and before all that their own clock had on air.
+// Either the origin has restarted with a slower clock, or they belong among those chunks.
+func (m *merger) noteMisdated(show []*second) {
+	latest, aired := map[*clock]*second{}, map[*clock]bool{}
+	for _, s := range show {
+		root := s.run.clock.root
+		aired[root] = aired[root] || !s.run.late
+		for other, last := range latest {
+			if !aired[root] && other != root && !s.sent.IsZero() && !s.sameTape(last) && s.after(last) < -halfChunk && !m.notes.has(Undated, s.Seq) {
+				m.notes.add(Undated, s.Seq)
+			}
+		}
+		latest[root] = s
+	}
 }
 
 // tapesOf returns the best chunk for each second, both by tapes and by IDs. Of equal ones, it takes the show's.
@@ -156,10 +178,13 @@ func (m *merger) noteLeadIns(added, show []*second) {
 }
 
 // comesAfter reports whether a second that is to be added belongs after next, which follows the chunks in before. The dates decide,
-// but where two senders of one telescope are both kept, neither interrupts the other.
+// or else the order of signing. Where two senders of one telescope are both kept, neither interrupts the other.
 func (s *second) comesAfter(next *second, before []*second) bool {
 	if s.sameTape(next) {
 		return false
+	}
+	if !s.isComparable(next) {
+		return s.Seq > next.Seq
 	}
 	if len(before) > 0 && !s.yieldsTo(next) {
 		if last := before[len(before)-1]; s.followsAtOnce(last) {
@@ -176,7 +201,12 @@ func (s *second) followsAtOnce(last *second) bool {
 	return s.continuesTape(last) && s.after(last) <= last.length+halfChunk
 }
 
-// after returns how much later than another chunk this one began. Clocks that have not met are taken to agree.
+// isComparable reports whether the dates of two chunks say which came first.
+func (s *second) isComparable(other *second) bool {
+	return s.run.hasMet(other.run) || s.run.clockIsTrue
+}
+
+// after returns how much later than another chunk this one began. Unless they are comparable, that is only what their dates say.
 func (s *second) after(other *second) time.Duration {
 	if s.run.hasMet(other.run) {
 		return s.at.Sub(other.at)
@@ -193,7 +223,7 @@ func (s *second) sameTape(other *second) bool {
 // yieldsTo reports whether the other chunk is of a source that can displace this one.
 func (s *second) yieldsTo(other *second) bool {
 	sameTelescope := !other.sent.IsZero() && s.telescope == other.telescope
-	return !sameTelescope || s.competes && other.competes && !s.sameTape(other)
+	return s.isComparable(other) && (!sameTelescope || s.competes && other.competes && !s.sameTape(other))
 }
 
 // liesUnder reports whether another source's chunk, which began before this one, lasts to its middle.

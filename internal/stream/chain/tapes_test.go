@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/sent"
-	"umbra/lab/knownbug"
 )
 
 // tapeRun returns one epoch's chunks. "A3" is second 3 of telescope A, and "a3" its start. "X3" is from no sender. All have the same pictures.
@@ -157,9 +157,34 @@ func TestALateSecondIsNotDisplacedByAClockThatItsOwnHasNotMet(t *testing.T) {
 	for i := range late {
 		late[i].Run = "8"
 	}
-	var seen error
-	if show, displaced := tapeShow(append(tapeRun(1, false, "B1 B2 B3 B4"), late...)); displaced > 0 {
-		seen = fmt.Errorf("the show is %s", show)
+	all := append(tapeRun(1, false, "B1 B2 B3 B4"), late...)
+	if show, _ := tapeShow(all); show != "B1 B2 B3 B4 A2* A3*" {
+		t.Errorf("the show is %s", show)
 	}
-	knownbug.Open(t, "If an origin restarts with a slower clock, the replay can lack or misplace the seconds from before that of a sender that had never reached it.", seen)
+	if _, named := Show(all); !notes(named).has(Undated, late[0].Seq) || !notes(named).has(Undated, late[1].Seq) {
+		t.Errorf("their place is a guess, and the notes are %v", named)
+	}
+	if part := PartOf(all, Options{Clocks: ClocksOf(all), Order: ByDate}); !notes(part.Notes).has(Displaced, late[0].Seq) {
+		t.Errorf("with clocks that the user vouches for, the notes are %v", part.Notes)
+	}
+}
+
+// The first run is on one clock, and the second on another. Late seconds are signed by the run before them.
+func TestLateSecondsBesideARestartAreNotInDoubtIfTheRecordsOrTheDatesAgree(t *testing.T) {
+	onNewClock := func(run []Place) []Place {
+		for i := range run {
+			run[i].Run = "8"
+		}
+		return run
+	}
+	for want, all := range map[string][]Place{
+		"B1 B2 A4* A5* A6":    slices.Concat(tapeRun(1, false, "B1 B2"), onNewClock(tapeRun(3, false, "A6")), onNewClock(tapeRun(5, true, "A4 A5"))),
+		"B7 A8* A9* X1 X2":    slices.Concat(tapeRun(1, false, "B7"), tapeRun(3, true, "A8 A9"), onNewClock(tapeRun(5, false, "X1 X2"))),
+		"B8 B9 A1 A2* A3* A4": slices.Concat(tapeRun(1, false, "B8 B9"), onNewClock(tapeRun(3, false, "A1 A4")), onNewClock(tapeRun(5, true, "A2 A3"))),
+	} {
+		show, _ := tapeShow(all)
+		if _, named := Show(all); show != want || slices.ContainsFunc(named, func(n Note) bool { return n.Kind == Undated }) {
+			t.Errorf("the show is %s with %v, and should be %s", show, named, want)
+		}
+	}
 }
