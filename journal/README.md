@@ -156,6 +156,7 @@ describes the product as it is today.
 - [The origin that serves the audience acts](who-acts.md)
 - [Runs form a signed chain](chain-of-runs.md)
 - [A sender's late seconds](late-seconds.md)
+- [Readers prove their answer, or say that they doubt it](readers-prove-or-doubt.md)
 - [Paths across a LAN](paths-across-a-lan.md)
 
 ## Bugs

@@ -1,0 +1,56 @@
+# Readers prove their answer, or say that they doubt it
+
+## The problem
+
+`/played`, the replay, `ls`, `get` and `export` each had places where they guessed and then reported success. Scripts that drive the real programs showed three:
+
+| Case | Before | After |
+| --- | --- | --- |
+| One encoder feeds both origins, and the first is killed. No frame is lost. | A gap of 17 billion chunks on `/played` and in `export` | No gap |
+| Keyframes are 1.4 s apart, and the show is reopened six times. | The replay lacked 84 of the export's 645 frames. | It lacks none. |
+| An origin dies just as a viewer reaches it. | `export` called a played second `unaired`, and exited with 0. | The export and the replay have it. |
+
+The others were found by reading: a list that no origin stands behind, a span of time over dates that may be wrong, and two places that compared clocks which had never met.
+
+**The rule.** Exit status 0 means that signed records prove every omission and every join. Otherwise a reader keeps both sides, or exits with 1 unless it has `--accept-doubt`.
+
+## A gap means missing pictures
+
+`chain.Seamless` decides in the viewer, and `Part.Continues` in `export`. Between keyframes the proof is the checksum of the pictures that a chunk depends on.
+A keyframe depends on none, so there the new run's record must name the old run, and the places and dates must agree. After a short chunk the dates must agree within half a frame, since its origin may have ended it early.
+
+| Option | Why not |
+| --- | --- |
+| A new kind of record for a jump of numbers | Readers of `/played`, and `POST /source`, refuse an event that they do not know. |
+| Keep the gap, and add a count of lost seconds | A program that resets its decoder at each gap would still lose the pictures up to the next keyframe. |
+| Drop the gap for opaque chunks too | They have no pictures, so only places and dates would speak for them. A gap is the safe answer. |
+
+## The replay goes on at a keyframe inside a chunk
+
+The catalogue does not say which chunks have one. A new fact there would help no stored archive, so the replay reads the chunks after each gap, as `export` does, and both cut with `Content.FromKeyframe`.
+With a keyframe at the start of every second chunk, that costs one more chunk for half the gaps. A playlist spends at most 10 s on it.
+
+## The last unseen seconds of a run are kept
+
+Only a later chunk of the same run shows whether viewers came and fetched an unseen one. The last 9 s of a run have no such witness.
+
+| Option | Why not |
+| --- | --- |
+| The origin serves no chunk that it has marked as unseen | The mark would be true, but viewers would lose the seconds that they now catch up on after each short outage. |
+| The origin writes to its disk before it serves its first viewer | It puts a disk on the path of a takeover. |
+| Leave them out, and exit with 1 | The replay has no exit status, and would still lack them. A takeover between two encoders would need a flag. |
+
+The cost is up to 9 s of the other origin's pictures in the replay, named as a `fork`, when a parted origin had other pictures than the audience. With one stream at both origins they are twins, and cost nothing.
+
+## Clocks that never met
+
+A late second is neither displaced by, nor ordered among, chunks of a clock that its own never met. The order of signing places it. If the dates say otherwise, it is `date-unknown`, and `--order time` goes by them.
+
+The judge of late seconds tries each place that such a second can have among the cuts of an unmet clock, and takes it if any of them wants its telescope.
+A first try did that for all unmet clocks. After two plain restarts it would have archived a passed-over telescope, so cuts from before the sender's own last clock count as earlier.
+Telling the sender that the second is doubtful was rejected: the user would have to judge what readers can keep and name by themselves.
+
+## Which lists are in doubt
+
+`get` and `export` doubt a list if the archive is not closed and no origin answers. Requiring a *current* list was the first idea, but an origin that was off for 30 s confirms none until its operator vouches,
+so a plain restart would have needed a flag. A file that was asked for by name or hash is verified and whole. So is an exported span that has no gap and ends within the list. `ls` says what its list is complete for.
