@@ -34,7 +34,7 @@ type release struct {
 }
 
 // releasePorts are the ports that the stored links, station files and rosters name, counted from a release's base.
-var releasePorts = map[string]int{"origin": 1, "keeper1": 2, "keeper2": 3, "keeper3": 4, "viewer": 5}
+var releasePorts = map[string]int{"origin": 1, "keeper1": 2, "keeper2": 3, "keeper3": 4, "viewer": 5, "backup": 7}
 
 func unpackRelease(t *testing.T, name string, basePort int) release {
 	// The ports are fixed, so runs on one machine take turns by holding one more.
@@ -74,6 +74,10 @@ func (r release) start(name, role string, args ...string) *node {
 	n := startNode(r.t, cmd)
 	want := r.identity(name)
 	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one at first
+	if name == "backup" {                    // it had printed a token of its own, before it got the first origin's
+		want.Token = r.identity("origin").Token
+		eventually(r.t, "the backup to take the broadcast's token", func() bool { return n.takesToken(want.Token) })
+	}
 	got := identity{n.Link, n.status().Peer, n.Token}
 	if role == "origin" && n.takesToken(want.Token) { // on a copy of its folder it prints another
 		got.Token = want.Token
@@ -201,16 +205,53 @@ func TestDataOfTheFourthReleaseOpensWhole(t *testing.T) {
 func TestDataOfTheFifthReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
 	need(t, "ffmpeg")
+	opensOpenAndClosed(t, "release-5", 9440)
+}
+
+// This release added the origins' notes of who still owes the archive something, and a sender's seconds as MP4 files.
+func TestDataOfTheSixthReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	opensOpenAndClosed(t, "release-6", 9450)
+	// All were killed while half of the show waited for a keeper. Each of these folders has that half.
+	for _, holder := range []string{"origin", "backup"} {
+		t.Run("seconds that wait at the "+holder, func(t *testing.T) {
+			r := unpackRelease(t, "release-6", 9450)
+			r.dir = r.path("owing")
+			r.deliversWhatWaited(holder)
+		})
+	}
+}
+
+// deliversWhatWaited starts the keepers and one of the two origins, and then the sender, which must be told that nothing is owed.
+func (r release) deliversWhatWaited(holder string) {
+	link := r.identity("backup").Link
+	for _, name := range []string{"keeper1", "keeper2", "keeper3"} {
+		r.start(name, "keep", link, "--keep", "1GB")
+	}
+	flags := []string{"--rtmp", "off"}
+	if holder == "backup" {
+		flags = append(flags, "--backup", r.identity("origin").Link)
+	}
+	r.start(holder, "origin", flags...)
+	if out, err := umbra(r.t, "send", link, "--key", r.said("stream-key"), "--rtmp", "off", "--data", r.path("sender")).CombinedOutput(); err != nil {
+		r.t.Errorf("the sender: %v: %s", err, out)
+	}
+	r.exportsTheShow(link)
+}
+
+// opensOpenAndClosed opens the two broadcasts of a release whose second archive is closed.
+func opensOpenAndClosed(t *testing.T, name string, basePort int) {
 	t.Run("an open archive", func(t *testing.T) {
-		r := unpackRelease(t, "release-5", 9440)
+		r := unpackRelease(t, name, basePort)
 		r.keepsDecisions(r.opensWhole())
 	})
 	t.Run("a closed archive", func(t *testing.T) {
-		r := unpackRelease(t, "release-5", 9440)
+		r := unpackRelease(t, name, basePort)
 		r.dir = r.path("closed")
-		for _, name := range []string{"keeper1", "keeper2", "keeper3"} {
-			archiveCommand(t, 0, "verify", "--data", r.path(name))
-			r.start(name, "keep", r.identity("origin").Link, "--keep", "1GB")
+		for _, keeper := range []string{"keeper1", "keeper2", "keeper3"} {
+			archiveCommand(t, 0, "verify", "--data", r.path(keeper))
+			r.start(keeper, "keep", r.identity("origin").Link, "--keep", "1GB")
 		}
 		link := r.said("archive-link")
 		r.serves(link, storedItems(t, []byte(r.said("ls.json"))))
