@@ -34,8 +34,15 @@ import (
 func (o *observatory) documented(program, peer string, more ...string) []string {
 	page, err := os.ReadFile("../docs/fetch.md")
 	must(o.t, err)
-	line := regexp.MustCompile(`(?m)^` + program + ` .*`).Find(page)
-	return append(strings.Fields(strings.ReplaceAll(strings.ReplaceAll(string(line), "'", ""), "http://127.0.0.1:7480", peer))[1:], more...)
+	line := regexp.MustCompile(`(?m)^` + program + ` .*`).FindString(string(page))
+	line = strings.NewReplacer("'", "", "http://127.0.0.1:7480/archive/of/ID/", peer+o.folder()).Replace(line)
+	return append(strings.Fields(line)[1:], more...)
+}
+
+// folder is the path at which peers give mirrors this broadcast's files.
+func (o *observatory) folder() string {
+	id, _, _ := strings.Cut(strings.TrimPrefix(o.origin.Link, "umbra://"), "@")
+	return "/archive/of/" + id + "/"
 }
 
 func contentsOf(t *testing.T, dir string) map[string][]byte {
@@ -228,7 +235,7 @@ func TestWgetKeepsOddNames(t *testing.T) {
 	published := archiveCommand(t, 0, "publish", "--data", o.origin.data, "--title", "Corona", "--author", "East", "--licence", "CC0")
 	edition, wget := published[len(published)-1], o.documented("wget", o.keepers[0].HTTP)
 	wget[len(wget)-1], dir = o.keepers[0].HTTP+"/archive/edition/"+filepath.Base(edition.Link)+"/", t.TempDir()
-	o.tool(dir, "wget", append(wget, "--cut-dirs=3")...)
+	o.tool(dir, "wget", wget...)
 	o.tool(filepath.Join(dir, "mirror"), "sha256sum", "-c", "SHA256SUMS")
 	archiveText(t, "verify", edition.Link, "--dir", filepath.Join(dir, "mirror"))
 }
@@ -355,10 +362,8 @@ func TestAMirrorDoesNotFollowItsPeerToAnotherBroadcast(t *testing.T) {
 	next := &observatory{t: t, origin: startOrigin(t), files: map[string][]byte{}}
 	next.keepers = startKeepers(t, next.origin, 3)
 	next.add("east", map[string][]byte{"0.fits": {1}})
-	watch := func(link string, env []string, args ...string) *node {
-		cmd := nodeCommand(t, "watch", append([]string{link}, args...)...)
-		cmd.Env = append(cmd.Env, env...)
-		viewer := startNode(t, cmd)
+	watch := func(link string, args ...string) *node {
+		viewer := startNode(t, nodeCommand(t, "watch", append([]string{link}, args...)...))
 		eventually(t, "the viewer's list to be current", func() bool { return httpStatus(t, viewer.HTTP+"/archive/files/none") == http.StatusNotFound })
 		return viewer
 	}
@@ -369,13 +374,13 @@ func TestAMirrorDoesNotFollowItsPeerToAnotherBroadcast(t *testing.T) {
 		return string(out), err
 	}
 	page := fmt.Sprint("127.0.0.1:", testport.Reserve(t))
-	first := watch(o.origin.Link, nil, "--http", page)
+	first := watch(o.origin.Link, "--http", page)
 	eventually(t, "a whole mirror", func() bool {
 		_, err := mirror("rclone", first)
 		return err == nil && len(contentsOf(t, filepath.Join(dir, "mirror"))) == len(o.files)
 	})
 	first.kill()
-	second := watch(next.origin.Link, first.cmd.Env, "--http", page)
+	second := watch(next.origin.Link, "--http", page)
 	for _, program := range []string{"rclone", "wget"} {
 		eventually(t, program+" to be refused", func() bool {
 			out, err := mirror(program, second)

@@ -122,6 +122,8 @@ func TestAResearcherFindsMirrorsAndVerifiesFramesWithTheOriginOff(t *testing.T) 
 	o.refused("part of the edition", "withdraw", "--data", o.origin.data, "editions")
 	o.add("east", map[string][]byte{"log.txt": []byte("later")})
 	link := archiveCommand(t, 0, "link", o.origin.Link)[0].Link
+	byRclone := t.TempDir() // rclone needs a current list
+	o.tool(byRclone, "rclone", "copy", "--http-url", o.keepers[0].HTTP+o.folder(), ":http:", ".")
 	o.origin.kill()
 
 	if got := listed(t, link, "--telescope", "east", "--at", "second contact", "--within", "10s"); !slices.Equal(got, []string{"east/lights/2.fits", "east/lights/3.fits", "east/lights/4.fits"}) {
@@ -133,10 +135,9 @@ func TestAResearcherFindsMirrorsAndVerifiesFramesWithTheOriginOff(t *testing.T) 
 	mirror, fetched := t.TempDir(), t.TempDir()
 	o.tool(mirror, "rclone", "copy", "--http-url", viewer.HTTP+"/archive/edition/"+published.SHA256+"/", ":http:", ".")
 	archiveText(t, "get", published.Link, "--out", fetched)
-	all, byRclone, byWget := t.TempDir(), t.TempDir(), t.TempDir()
+	all, byWget := t.TempDir(), t.TempDir()
 	archiveText(t, "get", link, "--out", all)
-	o.tool(byRclone, "rclone", "copy", "--http-url", o.keepers[0].HTTP+"/archive/copy/", ":http:", ".")
-	o.tool(byWget, "wget", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=2", viewer.HTTP+"/archive/files/")
+	o.tool(byWget, "wget", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=3", viewer.HTTP+o.folder())
 	for _, n := range append(o.keepers, viewer) {
 		n.kill()
 	}
@@ -275,7 +276,7 @@ func TestAMirrorFollowsACorrectionOfTheSameSizeAndTime(t *testing.T) {
 	o, mirror := newObservatory(t), t.TempDir()
 	const item = "west/lights/3.fits"
 	synced := func() bool {
-		o.tool(mirror, "rclone", "sync", "--http-url", o.keepers[0].HTTP+"/archive/files/", ":http:", ".")
+		o.tool(mirror, "rclone", "sync", "--http-url", o.keepers[0].HTTP+o.folder(), ":http:", ".")
 		got, _ := os.ReadFile(filepath.Join(mirror, item))
 		return bytes.Equal(got, o.files[item])
 	}
@@ -306,7 +307,7 @@ func TestTelescopesThatAreNamedAsAnEditionsOwnFilesAreFetchedAndMirrored(t *test
 	for _, dir := range []string{fetched, mirror} {
 		archiveText(t, "verify", filepath.Join(dir, "edition.jsonl"), "--dir", dir)
 	}
-	o.tool(all, "rclone", "copy", "--http-url", page+"/archive/files/", "--exclude", "/editions/**", ":http:", ".")
+	o.tool(all, "rclone", "copy", "--http-url", page+o.folder(), "--exclude", "/editions/**", ":http:", ".")
 	o.expectFiles(os.DirFS(all), want)
 }
 

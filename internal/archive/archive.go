@@ -72,8 +72,6 @@ type Config struct {
 	Disk disk.FS
 	// TempDir, if set, is where an origin keeps one small file that must not be restored along with Dir.
 	TempDir string
-	// ClaimPort, if set, records that a mirror gets this broadcast at an HTTP port. It fails if one may have got another there.
-	ClaimPort func(port int) error
 	// CheckDir, if set, fails while the data folder's drive is away.
 	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.

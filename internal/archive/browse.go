@@ -28,12 +28,10 @@ type httpSource struct {
 
 type browser struct {
 	source       func(context.Context) (httpSource, error)
-	claimPort    func(port int) error // may be nil
 	files        recent[*client.View]
 	marked       recent[[]catalogue.Moment]
 	editions     recentEditions
 	linked       linked
-	transfers    transfers
 	previewing   chan struct{}
 	chunks       listing
 	availability availability
@@ -56,15 +54,15 @@ func absent(list catalogue.Coverage, what string) error {
 
 // browseHandler serves everything under /archive/. reach is called for each request,
 // so a peer that is never asked need set nothing up.
-func browseHandler(claimPort func(int) error, reach func(context.Context) (httpSource, error)) http.Handler {
-	s := &browser{source: reach, claimPort: claimPort, previewing: make(chan struct{}, maxPreviews)}
+func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler {
+	s := &browser{source: reach, previewing: make(chan struct{}, maxPreviews)}
 	s.availability.answers = map[store.ID]answer{}
 	s.chunks.filter.Telescope = catalogue.Stream
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, httpSource) error{
 		"link": s.link, "items": s.items, "file/{sum}/{name...}": s.file, "replay/": s.replay, "show": s.show,
 		"moments": s.moments, "preview/{sum}/{name...}": s.preview, "selection.zip": s.selection,
-		"{$}": s.top, "of/{$}": s.toOwnFolder, "files/{path...}": s.mirror, "copy/{path...}": s.mirror, "of/{broadcast}/{path...}": s.mirror,
+		"{$}": s.top, "of/{$}": s.toOwnFolder, "copy/{path...}": s.toOwnFolder, "files/{path...}": s.mirror, "of/{broadcast}/{path...}": s.mirror,
 		"edition/{id}/{path...}": s.mirrorEdition,
 	} {
 		handle := func(plain http.ResponseWriter, r *http.Request) {

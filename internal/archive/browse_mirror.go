@@ -5,25 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/net/invite"
 )
 
 // This file shows the archive as folders, which rclone and wget can mirror.
 
 // mirrorSystem's rules give the names in folders. Mirroring tools adapt a name to their own drive.
 const mirrorSystem = "linux"
-
-// copyFolder has the same files for a WebDAV client that deletes none and keeps later ones, so its list need not be current.
-const copyFolder = "/archive/copy/"
 
 // namesFor is client.Names for a reader that cannot be told of a doubt, so a version that only may be the newest does not get the plain name.
 // In a mirror, nor do two Unicode forms of one name, which rclone and the index take for the same. They are no versions
@@ -49,22 +43,6 @@ func namesFor(system string, items []catalogue.Item) []string {
 // childOf returns what a path is called in a folder above it: a file's name, or a folder's with its slash.
 func childOf(path string, depth int) string { return strings.SplitAfter(path, "/")[depth] }
 
-func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") }
-
-func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
-// maySync reports whether a client may delete or replace its files to match the answer. rclone does that by pages of links too.
-func maySync(r *http.Request) bool {
-	return r.Method == methodPropfind || isRclone(r) && strings.HasSuffix(r.URL.Path, "/")
-}
-
-// ownFolder is the address of the files that no other broadcast answers at.
-func ownFolder(archive httpSource) string { return "/archive/of/" + broadcastID(archive) + "/" }
-
-func broadcastID(archive httpSource) string {
-	return invite.Link{Key: archive.Remote.Endpoint.Broadcast[:]}.ID()
-}
-
 // headOf dates a correction by when it took the name, since it may have the size and the time of the frame that it replaces.
 func headOf(it catalogue.Item) head {
 	const second = int64(time.Second)
@@ -72,20 +50,6 @@ func headOf(it catalogue.Item) head {
 		return head{it.Size, date}
 	}
 	return head{it.Size, second} // to HTTP servers and to wget, the two seconds around the start of 1970 mean no date
-}
-
-func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) error {
-	s.writeFolder(w, r, slices.Values([]child{{name: "files/"}}))
-	return nil
-}
-
-// toOwnFolder leads a person to the address to give rclone. rclone itself must not follow it, since it names no broadcast.
-func (s *browser) toOwnFolder(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	if maySync(r) {
-		return failure{http.StatusConflict, fmt.Errorf("use %s", ownFolder(archive))}
-	}
-	http.Redirect(w, r, ownFolder(archive), http.StatusFound)
-	return nil
 }
 
 // wholePage is page for a client that cannot be told of a doubt, so it refuses a list that may be short.
@@ -96,8 +60,8 @@ func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Que
 	case err != nil:
 	case view.MayBeShort:
 		err = client.ErrMayBeShort
-	case maySync(r) && !view.Coverage.Current && !strings.HasPrefix(r.URL.Path, copyFolder):
-		err = fmt.Errorf("%w. A sync could delete newer files, so use 'rclone copy --update' on %s, or 'umbra archive get'", client.ErrNotCurrent, copyFolder)
+	case maySync(r) && !view.Coverage.Current:
+		err = fmt.Errorf("%w. A sync could delete newer files, so use 'umbra archive get' or wget", client.ErrNotCurrent)
 	}
 	return view, items, page, err
 }
@@ -186,8 +150,8 @@ func (s *browser) realFolder(r *http.Request, archive httpSource, folder string)
 }
 
 func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	if id := r.PathValue("broadcast"); id != "" && !strings.EqualFold(id, broadcastID(archive)) {
-		return failure{http.StatusConflict, fmt.Errorf("this peer has another broadcast, whose files are in %s", ownFolder(archive))}
+	if err := checkBroadcast(r, archive); err != nil {
+		return err
 	}
 	if r.Method != methodPropfind && !strings.HasSuffix(r.URL.Path, "/") {
 		err := s.mirrorPath(w, r.WithContext(allowLag(r.Context())), archive)
@@ -212,8 +176,6 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 		return err
 	} else if len(first) == 0 && path != "" {
 		return absent(view.Coverage, "folder")
-	} else if err := s.checkSameBroadcast(r, len(first) == 0); err != nil {
-		return failure{http.StatusConflict, fmt.Errorf("%w. If you do mean this one, use %s", err, ownFolder(archive))}
 	}
 	s.writeFolder(w, r, func(yield func(child) bool) {
 		for c, err := range childrenOf(r.Context(), view, folder) {
@@ -221,29 +183,11 @@ func (s *browser) mirrorPath(w http.ResponseWriter, r *http.Request, archive htt
 			if isWget(r) {
 				c.as = client.ForWget(c.as)
 			}
-			s.transfers.noteListed(r, r.URL.Path+c.as, c.Item)
 			if !yield(child{c.as, headOf(c.Item)}) {
 				return
 			}
 		}
 	})
-	return nil
-}
-
-// checkSameBroadcast fails if a mirror that names no broadcast may hold another's files, which this list would delete or replace.
-func (s *browser) checkSameBroadcast(r *http.Request, empty bool) error {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	switch {
-	case r.PathValue("broadcast") != "":
-	case empty && maySync(r):
-		return errors.New("this broadcast has no files, and a sync would empty the mirror of any other")
-	case !empty && (maySync(r) || isWget(r)) && s.claimPort != nil && local != nil:
-		addr, err := netip.ParseAddrPort(local.String())
-		if err != nil {
-			return err
-		}
-		return s.claimPort(int(addr.Port()))
-	}
 	return nil
 }
 
@@ -317,7 +261,7 @@ func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive ht
 			return fmt.Errorf("your file is later than the one in this list, and %w. If a download of it broke off, delete it", client.ErrNotCurrent)
 		}
 	}
-	if err := s.transfers.admit(r, item); err != nil {
+	if err := checkOneVersion(r, item); err != nil {
 		return err
 	}
 	return recordForWget(w, r, served, item, func(w http.ResponseWriter) error { return s.serveInFolder(w, r, archive, item, name) })

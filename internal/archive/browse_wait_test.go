@@ -52,7 +52,7 @@ func TestAnAnswerEndsOnceItsClientHasStoppedReading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const strides = 10
 		long := errors.New(strings.Repeat("x", 2*strides<<15))
-		handler := browseHandler(nil, func(context.Context) (httpSource, error) { return httpSource{}, long })
+		handler := browseHandler(func(context.Context) (httpSource, error) { return httpSource{}, long })
 		server, client := net.Pipe()
 		defer client.Close()
 		var ended atomic.Bool

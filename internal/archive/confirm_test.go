@@ -51,7 +51,7 @@ func TestAPeerCallsNoListCurrentThatLacksAFileOfAMomentAgo(t *testing.T) {
 			return reply.Code == http.StatusMultiStatus && !strings.Contains(reply.Body.String(), name)
 		},
 		"download": func(page http.Handler, name string) bool {
-			return s.request(page, frameFolder+name).Code == http.StatusNotFound
+			return s.request(page, s.frameFolder()+name).Code == http.StatusNotFound
 		},
 		"list": func(page http.Handler, name string) bool {
 			var said catalogue.CoverageReport

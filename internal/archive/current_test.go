@@ -17,12 +17,10 @@ import (
 	"umbra/internal/archive/station"
 )
 
-const frameFolder = "/archive/files/east/night/"
-
 // syncList asks for a folder as rclone does.
 func (s *swarm) syncList(page http.Handler) *httptest.ResponseRecorder {
 	reply := httptest.NewRecorder()
-	page.ServeHTTP(reply, httptest.NewRequestWithContext(s.t.Context(), "PROPFIND", frameFolder, nil))
+	page.ServeHTTP(reply, httptest.NewRequestWithContext(s.t.Context(), "PROPFIND", s.frameFolder(), nil))
 	return reply
 }
 
@@ -78,7 +76,7 @@ func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
 	}
 	keeper := early[0].peer.Handler()
 	s.await("what the early keepers list can be copied", func() bool {
-		return s.request(keeper, frameFolder).Code == http.StatusOK && s.request(keeper, "/archive/files/"+frame).Body.Len() == 1000
+		return s.request(keeper, s.frameFolder()).Code == http.StatusOK && s.request(keeper, "/archive/files/"+frame).Body.Len() == 1000
 	})
 
 	again := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/archive/files/"+frame, nil)
@@ -87,9 +85,9 @@ func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
 	keeper.ServeHTTP(byWget, again)
 	for what, reply := range map[string]*httptest.ResponseRecorder{
 		"a sync through a peer that never knew better": s.syncList(keeper),
-		"the later file":                          s.request(keeper, frameFolder+"later"),
+		"the later file":                          s.request(keeper, s.frameFolder()+"later"),
 		"wget, which has the correction":          byWget,
-		"the folder at the viewer that knew more": s.request(viewer, frameFolder),
+		"the folder at the viewer that knew more": s.request(viewer, s.frameFolder()),
 	} {
 		if reply.Code != http.StatusServiceUnavailable {
 			t.Errorf("%s gets %d", what, reply.Code)
@@ -108,7 +106,7 @@ func TestAClosedArchiveIsCurrentOnItsLastKeeperAndTakesNothingMore(t *testing.T)
 	s.keepers[0].start()
 	page := s.keepers[0].peer.Handler()
 	s.await("the keeper gives a list to sync with", func() bool { return s.syncList(page).Code == http.StatusMultiStatus })
-	if reply := s.request(page, frameFolder+"other"); reply.Code != http.StatusNotFound {
+	if reply := s.request(page, s.frameFolder()+"other"); reply.Code != http.StatusNotFound {
 		t.Errorf("a file that was never added gets %d: %s", reply.Code, reply.Body)
 	}
 
@@ -204,7 +202,7 @@ func TestASnapshotFromBeforeTheKeepersGivesNoListToSyncWith(t *testing.T) {
 	s.awaitKeepers(3)
 	s.add(map[string][]byte{"later": noise(10)})
 	for _, page := range []http.Handler{s.origin.origin.Handler(), s.keepers[3].peer.Handler()} {
-		s.await("what is listed can be copied", func() bool { return s.request(page, frameFolder).Code == http.StatusOK })
+		s.await("what is listed can be copied", func() bool { return s.request(page, s.frameFolder()).Code == http.StatusOK })
 		if reply := s.syncList(page); reply.Code != http.StatusServiceUnavailable {
 			t.Errorf("a sync gets %d: %s", reply.Code, reply.Body)
 		}

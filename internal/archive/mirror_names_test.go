@@ -75,7 +75,7 @@ func (s *swarm) addAt(name string, at time.Time) []byte {
 func (s *swarm) mirroredDate(name string) time.Time {
 	page := s.origin.origin.Handler()
 	s.await("the list is current", func() bool {
-		return s.askAsRclone(page, "PROPFIND", "/archive/files/east/night/").Code == http.StatusMultiStatus
+		return s.askAsRclone(page, "PROPFIND", s.frameFolder()).Code == http.StatusMultiStatus
 	})
 	date, err := http.ParseTime(s.askAsRclone(page, http.MethodHead, "/archive/files/east/night/"+url.PathEscape(name)).Header().Get("Last-Modified"))
 	must(s.t, err)

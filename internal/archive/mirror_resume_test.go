@@ -48,40 +48,27 @@ func (s *swarm) askRclonePart(page http.Handler, ranges string) int {
 	return s.askAsRclone(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Header.Set("Range", ranges)
 		page.ServeHTTP(w, r)
-	}), http.MethodGet, "/archive/files/"+frame).Code
+	}), http.MethodGet, s.ownFolder()+frame).Code
 }
 
-func TestRcloneGetsAnyPartOfTheVersionThatItHasListed(t *testing.T) {
+func TestRcloneGetsNoPartOfACorrectedFile(t *testing.T) {
 	s := newSwarm(t, 3)
 	page := s.origin.origin.Handler()
-	part := func(ranges string) int { return s.askRclonePart(page, ranges) }
 	s.addFrame(1000)
-	for _, look := range [][2]string{{"PROPFIND", frameFolder}, {"PROPFIND", "/archive/files/" + frame}, {"HEAD", "/archive/files/" + frame}} {
-		s.addFrame(1000)
-		s.await("a part of the correction is refused", func() bool { return part("bytes=500-999") == http.StatusConflict })
-		s.await("the correction is listed", func() bool { return s.askAsRclone(page, look[0], look[1]).Code < http.StatusMultipleChoices })
-		for _, ranges := range []string{"bytes=500-999", "bytes=0-499"} {
-			if status := part(ranges); status != http.StatusPartialContent {
-				t.Errorf("after %v, %s gives %d", look, ranges, status)
+	if status := s.askRclonePart(page, "bytes=0-499"); status != http.StatusPartialContent {
+		t.Errorf("a part of the only version gives %d", status)
+	}
+	s.addFrame(1234)
+	for range 2 { // whatever this rclone, or another at its address, has listed and fetched
+		s.awaitRcloneList(page, ">1234<")
+		for _, ranges := range []string{"bytes=0-499", "bytes=500-999", "bytes=500-"} {
+			if status := s.askRclonePart(page, ranges); status != http.StatusConflict {
+				t.Errorf("%s gives %d", ranges, status)
 			}
 		}
-	}
-	s.addFrame(1000)
-	s.await("a part of the correction is refused", func() bool { return part("bytes=500-999") == http.StatusConflict })
-	if status := part("bytes=0-499"); status != http.StatusConflict {
-		t.Errorf("the first part of a version that it has not listed gives %d", status)
-	}
-
-	// Another rclone at that address lists a correction while this one has a part of the old version.
-	s.awaitRcloneList(page, frameFolder, "frame.fits")
-	part("bytes=0-499")
-	s.addFrame(1234)
-	s.awaitRcloneList(page, frameFolder, ">1234<")
-	for _, want := range []int{http.StatusConflict, http.StatusPartialContent} {
-		if status := part("bytes=500-999"); status != want {
-			t.Errorf("a part gives %d, and should give %d", status, want)
+		if status := s.askRclonePart(page, ""); status != http.StatusOK {
+			t.Errorf("the whole correction gives %d", status)
 		}
-		s.awaitRcloneList(page, frameFolder, "frame.fits") // its next try
 	}
 }
 
@@ -259,7 +246,7 @@ func TestTheOriginsOwnListIsCurrentForWget(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.addFrame(1000)
 	page := s.origin.origin.Handler()
-	s.awaitRcloneList(page, frameFolder, "frame.fits")
+	s.awaitRcloneList(page, "frame.fits")
 	if status := s.askAsWget(page, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat)); status != http.StatusOK {
 		t.Errorf("a file with a later date gives %d", status)
 	}

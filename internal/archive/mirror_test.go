@@ -29,6 +29,19 @@ func (s *swarm) askAsRclone(page http.Handler, method, path string) *httptest.Re
 	return reply
 }
 
+// ownFolder is where mirrors get the files.
+func (s *swarm) ownFolder() string { return "/archive/of/" + s.link.ID() + "/" }
+
+func (s *swarm) frameFolder() string { return s.ownFolder() + "east/night/" }
+
+// awaitRcloneList waits until the list of the frame's folder has some text.
+func (s *swarm) awaitRcloneList(page http.Handler, text string) {
+	s.await("rclone is given "+text, func() bool {
+		reply := s.askAsRclone(page, "PROPFIND", s.frameFolder())
+		return reply.Code == http.StatusMultiStatus && strings.Contains(reply.Body.String(), text)
+	})
+}
+
 func (s *swarm) reader() *archive.Client {
 	reader, err := archive.Dial(s.t.Context(), s.link, nil, "")
 	must(s.t, err)
@@ -72,32 +85,43 @@ func TestAViewGivesNoLessOnceDamageHasShortenedItsCatalogue(t *testing.T) {
 	}
 }
 
-func TestASyncIsNotGivenAnotherBroadcastsList(t *testing.T) {
+func TestAMirrorIsListedFilesOnlyAtTheAddressOfTheirBroadcast(t *testing.T) {
 	s := newSwarm(t, 3)
-	page, own := s.origin.origin.Handler(), "/archive/of/"+s.link.ID()+"/"
+	page, own := s.origin.origin.Handler(), s.ownFolder()
 	s.await("the broadcast's own address gives a list", func() bool { return s.askAsRclone(page, "PROPFIND", own).Code == http.StatusMultiStatus })
-	refuses := func(folder string) {
-		if reply := s.askAsRclone(page, "PROPFIND", folder); reply.Code != http.StatusConflict || !strings.Contains(reply.Body.String(), own) {
-			t.Errorf("%s gives %d: %s", folder, reply.Code, reply.Body)
+	for range 2 { // with no files, and with one
+		for _, folder := range []string{"/archive/files/", "/archive/files/east/night/", "/archive/of/another/"} {
+			for _, ask := range [][2]string{{"rclone/v1.60", "PROPFIND"}, {"rclone/v1.60", "GET"}, {"Wget/1.21", "GET"}, {"davfs2", "PROPFIND"}} {
+				reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), ask[1], folder, nil)
+				request.Header.Set("User-Agent", ask[0])
+				if page.ServeHTTP(reply, request); reply.Code != http.StatusConflict || !strings.Contains(reply.Body.String(), own) {
+					t.Errorf("%s gives %v %d: %s", folder, ask, reply.Code, reply.Body)
+				}
+			}
 		}
+		s.addFrame(1000)
 	}
-	refuses("/archive/files/")
-	refuses("/archive/copy/")
-	s.addFrame(1000)
-	refuses("/archive/of/another/")
-	if reply := s.request(page, own+frame); reply.Body.Len() != 1000 {
-		t.Errorf("the file gives %d: %s", reply.Code, reply.Body)
+	for _, folder := range []string{own, "/archive/files/"} {
+		if reply := s.request(page, folder+frame); reply.Body.Len() != 1000 {
+			t.Errorf("the file gives %d: %s", reply.Code, reply.Body)
+		}
 	}
 }
 
-func TestRcloneGetsNoPageOfLinksToSyncWithUnlessTheListIsCurrent(t *testing.T) {
+func TestRcloneGetsNoListAnywhereUnlessItIsCurrent(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
 	s.origin.stop()
 	page := s.keepers[0].peer.Handler()
-	s.await("the files can be copied", func() bool { return s.askAsRclone(page, "GET", "/archive/copy/east/").Code == http.StatusOK })
-	if reply := s.askAsRclone(page, "GET", frameFolder); reply.Code != http.StatusServiceUnavailable {
-		t.Errorf("the folder gives %d", reply.Code)
+	s.await("a person is listed the files", func() bool { return s.request(page, s.frameFolder()).Code == http.StatusOK })
+	for folder, want := range map[string]int{
+		s.frameFolder(): http.StatusServiceUnavailable, "/archive/files/east/": http.StatusConflict, "/archive/copy/east/": http.StatusConflict,
+	} {
+		for _, method := range []string{"GET", "PROPFIND"} {
+			if reply := s.askAsRclone(page, method, folder); reply.Code != want {
+				t.Errorf("%s of %s gives %d", method, folder, reply.Code)
+			}
+		}
 	}
 }
 

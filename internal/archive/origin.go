@@ -97,7 +97,7 @@ func NewOrigin(cfg Config) *Origin {
 	}
 	o.feed.Folder, _ = filepath.Abs(cfg.Dir) // this fails only if the folder cannot be opened either
 	o.feed.NoteStations(folderIn(cfg.Dir))
-	o.handler = browseHandler(cfg.ClaimPort, func(context.Context) (httpSource, error) {
+	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil
 		}

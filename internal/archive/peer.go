@@ -59,7 +59,7 @@ func NewPeer(cfg Config) *Peer {
 	p.folder = drive.Follow(string(folderIn(cfg.Dir)))
 	p.cfg.CheckDir = func() error { return p.checkInTurn(cfg.checkDir, p.folder.Check) }
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
-	p.handler = browseHandler(cfg.ClaimPort, p.source)
+	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})
 	p.SetKeep(cfg.KeepBytes)
 	return p

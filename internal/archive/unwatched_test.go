@@ -51,7 +51,7 @@ func (s *swarm) addAmongNewKeepersAndRestart(whileOff func()) {
 // syncsWithoutLaterFile watches the origin's list, once that can be copied.
 func (s *swarm) syncsWithoutLaterFile(span time.Duration) error {
 	page := s.origin.origin.Handler()
-	s.await("the earlier keepers have answered", func() bool { return s.request(page, frameFolder).Code == http.StatusOK })
+	s.await("the earlier keepers have answered", func() bool { return s.request(page, s.frameFolder()).Code == http.StatusOK })
 	for giveUp := time.Now().Add(span); time.Now().Before(giveUp); time.Sleep(tick) {
 		reply := s.syncList(page)
 		if reply.Code == http.StatusMultiStatus && !strings.Contains(reply.Body.String(), "later") {

@@ -12,6 +12,6 @@ The record is in the user's configuration folder, because each broadcast has its
 **Other options.** Refusing every sync at that address would also cover a mirror that last ran against the fifth release, and another computer at the peer's address.
 But it would stop every mirror that follows the released manual. In those two cases the peer has the same disk and gets the same requests as at a new mirror's first run, so they stay open.
 
-**Tests.** TestAMirrorDoesNotFollowItsPeerToAnotherBroadcast runs both tools on real processes. TestAMirroredPortStaysWithItsFirstBroadcast covers the record.
+**Test.** TestAMirrorDoesNotFollowItsPeerToAnotherBroadcast runs both tools on real processes. [A later decision](../mirrors-get-only-safe-answers.md) replaced the record of ports.
 
 **Cost.** Somebody who has mirrored a rehearsal needs `/archive/of/ID/` for the event. A peer that can write to neither folder refuses a first mirror at the short address.

@@ -10,6 +10,6 @@
 
 **Other options and wrong turns.** Refusing every sync at the old address would have stopped all working mirrors. rclone says nothing of what its mirror holds, so the peer cannot tell which broadcast it means.
 
-**Test.** TestASyncIsNotGivenAnotherBroadcastsList
+**Test.** TestAMirrorIsListedFilesOnlyAtTheAddressOfTheirBroadcast
 
 **Cost.** A sync that keeps the old address still follows another broadcast once that has a file.

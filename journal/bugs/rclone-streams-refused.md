@@ -10,6 +10,6 @@
 
 **Other options and wrong turns.** Allowing every range that has an end would let a stream that resumes join two versions. At first a listing replaced the note of an earlier download. An outside test showed that another rclone's listing then let a resumed download join two versions. That note now stays until its client has been refused.
 
-**Test.** TestRcloneGetsAnyPartOfTheVersionThatItHasListed
+**Test.** TestRcloneGetsNoPartOfACorrectedFile, since [a later decision](../mirrors-get-only-safe-answers.md) withdrew this fix.
 
 **Cost.** A listing takes one of the peer's 65,536 notes for each corrected name. When those run out, rclone needs another try. It also does for a large file whose old version it has fetched since the peer started. The peer takes two copies of rclone on one address for one.

@@ -10,7 +10,7 @@
 
 **Other options and wrong turns.** `rclone sync` and `rclone copy` differ only in what they do to the local folder, so a peer that serves one serves both. `/archive/copy/` is the way out that the refusal names. Without it, rclone could never fetch an archive that was not closed.
 
-**Test.** TestRcloneGetsNoPageOfLinksToSyncWithUnlessTheListIsCurrent
+**Test.** TestRcloneGetsNoListAnywhereUnlessItIsCurrent
 
 **Cost.** `rclone copy --http-url` needs `/archive/copy/` while the list is not current.
 

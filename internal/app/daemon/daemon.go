@@ -158,7 +158,6 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), TCP: d.Socket, Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:       d.FreshKey,
 		TempDir:     os.TempDir(),
-		ClaimPort:   newMirroredPorts(d.Dir, d.Link.ID()).claim,
 		Strangers:   d.Socket.TakeStrangers,
 		FilesBeside: smallFiles,
 		CheckDir:    d.Dir.Check,

@@ -59,6 +59,9 @@ func (d *Daemon) claimForOrigin() error {
 	return nil
 }
 
+// mirroredFile is not read any more. Any kind of peer of the sixth release may have left it.
+const mirroredFile = "mirrored.json"
+
 // originFiles names what an origin has put in the folder, but for its key and ports. The archive comes last, so
 // that it shows whose the others are if moving them is cut short.
 func (d *Daemon) originFiles() []string {
