@@ -139,6 +139,7 @@ describes the product as it is today.
 ## Decisions behind the fixes
 
 - [`add` publishes nothing on a guess](add-needs-proof.md)
+- [Mirrors get only answers that are safe for any mirror](mirrors-get-only-safe-answers.md)
 - [What stays open in the archive, and why](archive-left-open.md)
 - [Viewers that are falling behind go before joiners](late-viewers-first.md)
 - [Fixes to the tree that were undone](fixes-that-dealt-the-seeds-anew.md)
