@@ -121,8 +121,11 @@ func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 // Follow takes each chunk of the other origin, while this one stands by. It never blocks.
 func (o *Origin) Follow(c *chunk.Chunk) { o.feed.Follow(c) }
 
-// SetAside keeps video for the operator that is neither shown nor archived. It never blocks.
-func (o *Origin) SetAside(data []byte) { o.feed.SetAside(data) }
+// SetAside keeps video that may be part of the show, and is neither shown nor archived. Close waits until the operator has dealt with it. It never blocks.
+func (o *Origin) SetAside(data []byte) { o.feed.SetAside(data, true) }
+
+// SetAsideUnowed is SetAside for video that the show does not want, such as the second that an end falls into. Close does not wait for it.
+func (o *Origin) SetAsideUnowed(data []byte) { o.feed.SetAside(data, false) }
 
 // Flush writes what has been set aside since Run returned. It fails if any video is still only in memory.
 func (o *Origin) Flush() error { return o.feed.Close() }

@@ -16,7 +16,7 @@ const fewWaiting = 5
 
 // Losses counts the seconds of the show that never reached the archive.
 type Losses struct {
-	Dropped int64 `json:"dropped,omitzero"` // over the stream's byte budget
+	Dropped int64 `json:"dropped,omitzero"` // see registrar.Status.ChunksDropped
 	Unkept  int64 `json:"unkept,omitzero"`  // they were lost on the way from the encoder, or no keeper took them and the origin had no room
 }
 
@@ -196,7 +196,7 @@ func (o *Origin) warn(status Status) {
 	})
 	warnings.RaiseIf(s.ChunksDropped > 0, health.Warning{
 		Code: "archive-dropped", Severity: health.Degraded,
-		Text:   fmt.Sprintf("The archive lacks %d s of the show, which the origin dropped because more arrived than the stream can carry.", s.ChunksDropped),
+		Text:   fmt.Sprintf("The archive lacks %d s of the show, which the origin dropped because they came far faster than real time, or had over 16 MiB each.", s.ChunksDropped),
 		Advice: "If the encoder made its own recording, add that with umbra archive add.",
 	})
 }

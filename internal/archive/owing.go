@@ -33,5 +33,5 @@ func (o *Origin) CheckOpen() error {
 
 // isOverdue reports whether somebody owes more than the newest seconds of a show that is going well.
 func isOverdue(d registrar.Debtor) bool {
-	return d.Silent || d.Kind == registrar.StationKind || d.Left > underWaySeconds
+	return d.Silent || d.Kind == registrar.StationKind || d.Kind == registrar.LeftoversKind || d.Left > underWaySeconds
 }

@@ -32,7 +32,7 @@ var ownFolders = map[string]*regexp.Regexp{
 	"followed":       fileNames(chunkFileName),
 	"halves":         fileNames(idName + `-` + idName + `-\d+-\d+`),
 	"incoming":       fileNames(idName),
-	"maybe-on-air":   fileNames(chunkFileName),
+	"maybe-on-air":   fileNames(chunkFileName + `(\.owed)?`),
 	"seal":           sealFileName,
 	"seal.new":       sealFileName,
 	"shelves":        fileNames(idName),

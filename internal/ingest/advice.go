@@ -139,7 +139,7 @@ func SettingsFor(declaredMbps float64) string {
 
 func bitrateTooHigh(mbps, declaredMbps float64) health.Warning {
 	return health.Warning{Code: codeBitrate, Severity: health.Critical,
-		Text:   fmt.Sprintf("The encoder sends %.1f Mbps, and the stream is declared as %g Mbps. Seconds over the budget reach nobody.", mbps, declaredMbps),
+		Text:   fmt.Sprintf("The encoder sends %.1f Mbps, and the stream is declared as %g Mbps. Seconds over the budget reach no viewer.", mbps, declaredMbps),
 		Advice: rateAdvice(declaredMbps)}
 }
 

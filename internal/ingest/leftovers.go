@@ -13,10 +13,16 @@ import (
 // Leftovers keeps files that ordinary players take. No call may block.
 type Leftovers interface {
 	// Keep writes a whole file.
-	Keep(name string, data []byte)
+	Keep(name string, data []byte, of SoundSource)
 	// Stash adds to a file that is needed only if the process ends before Unstash is called.
 	Stash(name string, data []byte)
 	Unstash(name string)
+}
+
+// SoundSource says whose a file of sound is. The last picture before it came at Since, unless the sound itself is longer than the time since then.
+type SoundSource struct {
+	Telescope string
+	Since     time.Time
 }
 
 // BriefSound ends the name of a file with under a second. Any encoder that hangs leaves so much, since its sound runs a little ahead of its pictures.
@@ -25,9 +31,17 @@ const BriefSound = ".brief.aac"
 // stashedAtOnce is about half a second of AAC frames.
 const stashedAtOnce = 24
 
+const leftoverTime = "2006-01-02T15-04-05.000000000Z"
+
+// SoundWrittenAt returns the time in the name of a file that Keep was given.
+func SoundWrittenAt(name string) (_ time.Time, ok bool) {
+	at, err := time.Parse(leftoverTime+".aac", name)
+	return at, err == nil
+}
+
 // leftoverName names a file by the present time.
 func leftoverName(suffix string) string {
-	return time.Now().UTC().Format("2006-01-02T15-04-05.000000000Z") + suffix
+	return time.Now().UTC().Format(leftoverTime) + suffix
 }
 
 // keepSound takes sound that no picture will carry, if its input has been on air. The caller holds in.mu.
@@ -40,7 +54,9 @@ func (s *session) keepSound(frames []soundFrame) {
 	if (&waitingSound{frames: frames}).length() < media.Second {
 		suffix = BriefSound
 	}
-	leftovers.Keep(leftoverName(suffix), withHeaders(frames))
+	longest := max((&waitingSound{frames: frames}).length(), s.waiting.length()).Duration()
+	since := time.Now().Add(-max(longest, time.Since(s.lastAt)))
+	leftovers.Keep(leftoverName(suffix), withHeaders(frames), SoundSource{s.in.name, since})
 }
 
 func withHeaders(frames []soundFrame) (data []byte) {

@@ -20,9 +20,9 @@ import (
 // files is a Leftovers in memory.
 type files map[string][]byte
 
-func (f files) Keep(name string, data []byte)  { f.Stash(name, data) }
-func (f files) Stash(name string, data []byte) { f[name] = append(f[name], data...) }
-func (f files) Unstash(name string)            { delete(f, name) }
+func (f files) Keep(name string, data []byte, _ SoundSource) { f.Stash(name, data) }
+func (f files) Stash(name string, data []byte)               { f[name] = append(f[name], data...) }
+func (f files) Unstash(name string)                          { delete(f, name) }
 
 func (r *rig) keepLeftovers() files {
 	f := files{}

@@ -156,12 +156,11 @@ type OriginConfig struct {
 	// Span, if set, returns the time from a chunk's first picture to its last. One without that counts as a second.
 	Span func(whole []byte) (span time.Duration, known bool)
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
-	// origin was frozen or had only just restarted. It must not block.
+	// origin was frozen or had only just restarted, or the chunk was over the budget. It must not block.
 	Unshown func(*chunk.Chunk)
-	// Dropped, if set, takes the number of each chunk that is over the budget, or zero if it had none yet. It must not block.
+	// Dropped, if set, takes the number of each chunk that is over the budget and does not go to Unshown, or zero if it had none yet. It must not block.
 	Dropped func(seq uint64)
-	// MayLackRate, if set, reports whether the operator may have raised the rate unheard. A chunk over the budget then goes to Unshown, not to Dropped.
-	MayLackRate func() bool
 	// SetAside, if set, takes the bytes of each chunk that may be from on air, and that goes neither to viewers nor to Unshown. It must not block.
-	SetAside func(data []byte)
+	// lost says that it counts as a loss of the show, which the chunk that an end falls into does not.
+	SetAside func(data []byte, lost bool)
 }

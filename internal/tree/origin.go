@@ -101,7 +101,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: o.sliceSize(),
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Seen: cfg.Seen, SeenAt: cfg.SeenAt, Ended: cfg.Ended,
-		Notes: cfg.Notes, Label: cfg.Label, Retime: cfg.Retime, Span: cfg.Span, OnDropped: cfg.Dropped, MayLackRate: cfg.MayLackRate, OnSetAside: cfg.SetAside,
+		Notes: cfg.Notes, Label: cfg.Label, Retime: cfg.Retime, Span: cfg.Span, OnDropped: cfg.Dropped, OnSetAside: cfg.SetAside,
 		OnSlice: o.release,
 		OnChunk: func(c *chunk.Chunk) {
 			o.signed = c.Seq

@@ -211,7 +211,7 @@ interface ArchiveAtOrigin {
 }
 
 interface Debtor {
-  kind: "sender" | "station" | "origin" | "forgotten";
+  kind: "sender" | "station" | "origin" | "leftovers" | "forgotten";
   telescope?: string;
   left: number;
   silent: boolean;

@@ -26,11 +26,11 @@ const (
 	maxBytes = 256 << 20
 	// closePatience is how long an exit waits for the disk.
 	closePatience = 5 * time.Second
-	// shownFor is how long the console tells of a file.
+	// shownFor is how long the console tells of a loss.
 	shownFor = time.Hour
 )
 
-// Folder is an ingest.Leftovers. It is safe for concurrent use, and only Close waits for the disk.
+// Folder does the work of an ingest.Leftovers. It is safe for concurrent use, and only Close and Deliver wait for the disk.
 type Folder struct {
 	fsys   disk.FS
 	cardID func() uint64
@@ -47,8 +47,10 @@ type Folder struct {
 	// card is the one of that look. coming counts the files of that kind that no look has found yet.
 	card    uint64
 	coming  int
-	moved   bool // nor has one found those that were moved
-	looking bool // Look has a job in the queue
+	moved   bool             // nor has one found those that were moved
+	looking bool             // Look has a job in the queue
+	files   int              // that the last look has found
+	offered map[string]Sound // by name: the files that Deliver offers
 
 	stashes map[string]bool // this process's; only jobs use it
 }
@@ -56,12 +58,11 @@ type Folder struct {
 // Open returns that of the data folder which has the given files and path. It tells of the files that earlier starts have left.
 // card tells the folders apart that may come to be at that path.
 func Open(fsys disk.FS, data string, card func() uint64, warnings *health.Set) *Folder {
-	f := &Folder{fsys: fsys, cardID: card, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{}), stashes: map[string]bool{}}
+	f := &Folder{fsys: fsys, cardID: card, path: filepath.Join(data, Name), health: warnings, last: make(chan struct{}), stashes: map[string]bool{}, offered: map[string]Sound{}}
 	close(f.last)
 	f.queue(0, func() {
-		if f.look() {
-			f.tell()
-		}
+		f.offerEarlier()
+		f.look()
 	})
 	return f
 }
@@ -71,6 +72,13 @@ func (f *Folder) Waiting(card uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.waiting == nil || f.waiting[card] || f.coming > 0 || f.moved
+}
+
+// Count returns how many such files the present card has, unless no look has succeeded yet.
+func (f *Folder) Count() (files int, known bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.files + f.coming, f.waiting != nil
 }
 
 // FoundOn reports whether such files have been found on a card, and are still there as far as is known.
@@ -108,15 +116,16 @@ func (f *Folder) Look() {
 	}
 }
 
-func (f *Folder) look() (found bool) {
+func (f *Folder) look() {
 	card := f.cardID()
 	names, err := f.fsys.ReadDir(Name)
-	found = slices.ContainsFunc(names, func(name string) bool { return mayBeWanted(name) && !f.stashes[name] })
+	names = slices.DeleteFunc(names, func(name string) bool { return !mayBeWanted(name) || f.stashes[name] })
+	found := len(names) > 0
 	known := (found || err == nil || errors.Is(err, fs.ErrNotExist)) && f.cardID() == card
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.looking = false; !known {
-		return false
+		return
 	}
 	if f.waiting == nil {
 		f.waiting = map[uint64]bool{}
@@ -124,7 +133,8 @@ func (f *Folder) look() (found bool) {
 	if f.card, f.moved, f.waiting[card] = card, false, true; !found {
 		delete(f.waiting, card)
 	}
-	return found
+	f.files = len(names)
+	f.health.RaiseIf(f.files > len(f.offered), f.undecided())
 }
 
 // mayBeWanted is also false for what file managers and players leave in a folder.
@@ -159,16 +169,20 @@ func (f *Folder) fail(err error) {
 	}, shownFor)
 }
 
-func (f *Folder) tell() {
-	f.health.RaiseFor(health.Warning{
+// undecided asks the user to deal with the files that Deliver cannot.
+func (f *Folder) undecided() health.Warning {
+	return health.Warning{
 		Code: "leftovers-kept", Severity: health.Notice,
 		Text:   fmt.Sprintf("Some sound or pictures fit into no second of the stream, so they are only in %s.", f.path),
 		Advice: "Play those files, since they may be from off air. Add any that you want to the archive with 'umbra archive add', and then delete them.",
-	}, shownFor)
+	}
 }
 
 // Keep writes a whole file.
-func (f *Folder) Keep(name string, data []byte) {
+func (f *Folder) Keep(name string, data []byte) { f.keep(name, data, func() {}) }
+
+// keep calls saved once the disk has a file that may be wanted.
+func (f *Folder) keep(name string, data []byte, saved func()) {
 	wanted := 0
 	if mayBeWanted(name) {
 		wanted = 1
@@ -178,12 +192,13 @@ func (f *Folder) Keep(name string, data []byte) {
 		if err := f.add(name, data, true); err != nil {
 			f.fail(err)
 		} else if wanted > 0 {
-			f.tell()
+			saved()
 			f.look()
 		}
 		f.count(-1, -wanted, 0)
 	})
 	if !queued {
+		f.count(0, -wanted, 0)
 		f.fail(fmt.Errorf("it has had %d MiB since the start", maxBytes>>20))
 	}
 }

@@ -1,14 +1,11 @@
 package origin
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/slicer"
@@ -25,7 +22,7 @@ const (
 	dropWarning = "over-budget"
 )
 
-// dropReporter tells the operator why the origin drops seconds of the source: they
+// dropReporter tells the operator why the origin keeps seconds of the source from viewers: they
 // are too large, or they came all at once. It is safe for concurrent use.
 type dropReporter struct {
 	rate   func() unit.Rate // as declared
@@ -69,7 +66,7 @@ func (j *dropReporter) cause(now time.Time) health.Warning {
 	w := health.Warning{Code: dropWarning, Severity: health.Critical}
 	switch {
 	case j.tooLarge(j.sizes):
-		w.Text = fmt.Sprintf("The source sends more than the declared %v Mbps, so seconds are dropped and viewers see gaps.", j.rate().InMbps())
+		w.Text = fmt.Sprintf("The source sends more than the declared %v Mbps, so viewers see gaps. Only the archive gets those seconds.", j.rate().InMbps())
 		w.Advice = "Lower the encoder's bitrate and cap it (CBR, or -maxrate and -bufsize), or raise the stream's rate on the console."
 	case now.Sub(j.resumedAt) < backlogFor:
 		w.Text = "The source paused and then sent several seconds at once. Some were dropped, and viewers saw a gap."
@@ -107,17 +104,3 @@ func (j *dropReporter) sent(now time.Time) (mean, peak unit.Rate, sending bool) 
 }
 
 func newest(sizes []int, count int) []int { return sizes[max(0, len(sizes)-count):] }
-
-// doubtRate returns tree.OriginConfig.MayLackRate. An origin may have missed a raise of the rate if another has run meanwhile, or if
-// its disk was lost. It knows once it has compared its log with a peer's.
-func (o *origin) doubtRate() func() bool {
-	var informed atomic.Bool
-	informed.Store(o.FreshKey || o.cfg.Backup == nil && len(o.Link.Origins) < 2 && !o.recordLost)
-	o.EachSecond(func(context.Context, peer.Status) {
-		if !informed.Load() {
-			log, _ := o.keep.DecisionLog()
-			informed.Store(log.Synced)
-		}
-	})
-	return func() bool { return !informed.Load() }
-}

@@ -7,9 +7,7 @@ import (
 	"strings"
 
 	"umbra/internal/app/daemon"
-	"umbra/internal/app/leftovers"
 	"umbra/internal/app/peer"
-	"umbra/internal/base/disk"
 	"umbra/internal/ingest"
 	"umbra/internal/net/ownaddr"
 )
@@ -39,9 +37,8 @@ func (o *origin) ingestURLs() ingestURLs {
 
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
-	o.leftovers = leftovers.Open(disk.Dir(o.Dir.Path), o.Dir.Path, func() uint64 { return 0 }, o.Health)
 	o.ingest = ingest.New(ingest.Config{
-		Sink: o.source.newFeed(nil), CutOff: o.keep.SetAside, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
+		Sink: o.source.newFeed(nil), CutOff: o.setAsideCutOff, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
 	})
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.ingest.SetPaired(p.Origin.Pair != nil) })
 	if !strings.EqualFold(o.cfg.RTMP, Off) {

@@ -4,6 +4,7 @@ package origin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"net/http"
@@ -17,7 +18,6 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
-	"umbra/internal/app/leftovers"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/sender/receiver"
 	"umbra/internal/app/shrinker"
@@ -69,8 +69,9 @@ type origin struct {
 	*daemon.Daemon
 	cfg        Config
 	started    time.Time
-	isBackup   bool // it has the backup's seat
-	reseated   bool // this process had the other seat before
+	isBackup   bool              // it has the backup's seat
+	reseated   bool              // this process had the other seat before
+	machine    ed25519.PublicKey // see machineKey
 	secrets    secretExchange
 	hold       secretHold
 	record     *record
@@ -78,7 +79,7 @@ type origin struct {
 	source     *source
 	small      *shrinker.Shrinker
 	ingest     *ingest.Ingest
-	leftovers  *leftovers.Folder
+	leftovers  *ownLeftovers
 	listening  listening
 	senders    *receiver.Receiver
 	director   *director.Director
@@ -111,7 +112,7 @@ func (o *origin) run(ctx context.Context) error {
 	}
 	defer d.Close()
 	o.Daemon, o.history = d, newHistory(dir, d.Log)
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.takeSenders, o.attachDirector} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.openLeftovers, o.listenForEncoders, o.takeSenders, o.attachDirector} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -132,7 +133,7 @@ func (o *origin) run(ctx context.Context) error {
 	accounts := o.openAccounts()
 	urls := o.ingestURLs()
 	err = o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
-	return errors.Join(err, accounts.close(), o.leftovers.Close())
+	return errors.Join(err, accounts.close(), o.leftovers.close())
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The
@@ -188,8 +189,10 @@ func (o *origin) makeRoot() (err error) {
 	o.small = o.newShrinker()
 	o.source = &source{small: o.small, health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
 	counts, reopen := newHLSCounts(o.record), o.reopens()
+	key := o.machineKey()
+	o.machine = key.Public().(ed25519.PublicKey)
 	err = o.NewPeer(peer.Config{
-		Key: o.machineKey(),
+		Key: key,
 		Sink: chunkSink(func(c *chunk.Chunk) {
 			keep.Chunk(c)
 			o.small.Add(c)
@@ -213,10 +216,8 @@ func (o *origin) makeRoot() (err error) {
 			Span:       media.Span,
 			Unshown:    keep.Unshown,
 			Dropped:    o.record.drop,
-			SetAside:   keep.SetAside,
-
-			MayLackRate: o.doubtRate(),
-			Backup:      o.isBackup,
+			SetAside:   o.setAside,
+			Backup:     o.isBackup,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnSeatTaken: o.watchSeat(), Counter: counts,
 			OnOthersChunk: func(c *chunk.Chunk) {

@@ -122,7 +122,7 @@ func (r *record) see(epoch uint32, now time.Time) {
 // maxDropped stretches are remembered. Only those after the last chunk that reached the disk or the keepers matter.
 const maxDropped = 64
 
-// drop counts a chunk that was over the budget. Its number is written with the count, so that a later run counts it either as dropped or as lost.
+// drop counts a chunk that was over the budget, and that the archive does not get. Its number is written with the count, so that a later run counts it either as dropped or as lost.
 func (r *record) drop(seq uint64) {
 	r.update(func(s *recordState) {
 		if s.Losses.Dropped++; seq == 0 {

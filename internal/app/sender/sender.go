@@ -91,6 +91,7 @@ type sender struct {
 	spool   *spool.Spool
 	// leftovers has what fits into no second.
 	leftovers *leftovers.Folder
+	offering  sync.Mutex // held while a connection offers them
 	origins   origins
 	// unrecorded is how much of the encoder's video never reached the spool. It is set when the recording ends.
 	unrecorded time.Duration
@@ -181,6 +182,7 @@ func (s *sender) run(ctx context.Context) error {
 func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure error) {
 	var held spool.Status
 	var progressAt time.Time
+	var sounds int
 	for began := time.Now(); ; {
 		select {
 		case failure = <-recorded:
@@ -191,14 +193,14 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 		if refusal := s.origins.refusedByAll(); refusal != nil && (recorded == nil || time.Since(began) < startTime) {
 			return errors.Join(failure, refusal)
 		}
-		last := held
-		held = s.spool.Status()
-		if held.Seconds < last.Seconds || held.Unconfirmed > last.Unconfirmed {
+		last, lastSounds := held, sounds
+		held, sounds = s.spool.Status(), s.leftovers.Undelivered()
+		if held.Seconds < last.Seconds || sounds < lastSounds || held.Unconfirmed > last.Unconfirmed {
 			progressAt = time.Now()
 		}
 		hurried := failure != nil || ctx.Err() != nil || held.Unconfirmed == held.Seconds
 		reached := len(s.origins.answering())
-		done := held.Seconds == 0 && (reached >= len(s.cfg.Link.Origins) || time.Since(began) > reachTime)
+		done := held.Seconds+sounds == 0 && (reached >= len(s.cfg.Link.Origins) || time.Since(began) > reachTime)
 		if recorded == nil && (done || hurried && time.Since(progressAt) > stopPatience) {
 			if done && reached == 0 {
 				s.cfg.Log.Warn("no origin has heard that this sender is done: if 'umbra archive close' waits for it, run it again once the origin can be reached")

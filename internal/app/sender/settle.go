@@ -39,6 +39,9 @@ func (c *connection) settle() error {
 			return err
 		}
 		c.compareClocks()
+		if err := c.offerSound(); err != nil {
+			return err
+		}
 		owed := c.spool.Status().Seconds
 		if turn >= owed {
 			turn = 0
@@ -147,14 +150,22 @@ func (c *connection) sendLate(wanted []sent.ID) (count int, _ error) {
 		if chunk == nil {
 			continue
 		}
-		for piece := range slices.Chunk(uplink.Frame(c.request([]spool.Second{second}, chunk)), latePiece) {
-			c.awaitSpareUpload()
-			if _, err := c.toArchive.Write(piece); err != nil {
-				return count, err
-			}
+		if err := c.sendYielding(c.request([]spool.Second{second}, chunk)); err != nil {
+			return count, err
 		}
 	}
 	return count, nil
+}
+
+// sendYielding sends a large request with the upload that the live stream leaves.
+func (c *connection) sendYielding(request uplink.Request) error {
+	for piece := range slices.Chunk(uplink.Frame(request), latePiece) {
+		c.awaitSpareUpload()
+		if _, err := c.toArchive.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitSpareUpload waits while the live stream to either origin does. QUIC's priorities alone would let late seconds fill the modem's queue.

@@ -173,6 +173,7 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 		return nil, errStillAdded
 	}
 	r.recallDebts()
+	r.noteOwnDebt()
 	r.noticeOtherRuns()
 	r.weighForgottenDebts(ctx)
 	other, err := r.confer(ctx)

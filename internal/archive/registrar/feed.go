@@ -38,6 +38,8 @@ type Feed struct {
 	Broadcast identity.Key
 	// Folder tells the data folder from its copies on the same computer.
 	Folder string
+	// Leftovers may be set before Open.
+	Leftovers Leftovers
 	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
 	DecisionsKnownUntil func() unit.Instant
 

@@ -14,7 +14,6 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/upload"
-	"umbra/internal/base/disk/writeback"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
@@ -134,64 +133,18 @@ func (s *stream) countSetAside() bool {
 	o := &s.feed.offAir
 	o.counting.Lock()
 	defer o.counting.Unlock()
+	handed := s.feed.unsigned.handedOwed()
 	names, err := s.spool.fs.ReadDir(maybeOnAirDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
+	s.feed.unsigned.noteOnDisk(names, handed)
 	signed := slices.DeleteFunc(names, func(name string) bool {
 		one, isChunk := rangeOf(name)
 		return !isChunk || one.Run == 0
 	})
 	o.setAside.Store(int64(len(signed)))
 	return true
-}
-
-// maxUnsignedBytes bounds what SetAside keeps in one run, so that a source which is always too fast leaves the spool its room.
-const maxUnsignedBytes = 1 << 30
-
-// unsigned names the files of SetAside, in their order. The zero value is ready for concurrent use.
-type unsigned struct {
-	mu           sync.Mutex
-	began        int64 // in Unix nanoseconds
-	count, bytes int64
-	// While the disk is in trouble, the spool needs the memory in front of it. Up to as much again waits here, and the rest is refused.
-	waiting               [][]byte
-	waitingBytes, refused int
-}
-
-// SetAside puts video in maybeOnAirDir that the origin did not sign. It never blocks.
-func (f *Feed) SetAside(data []byte) {
-	s, u := f.spool.Load(), &f.unsigned
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if s == nil || u.bytes >= maxUnsignedBytes {
-		return
-	}
-	if u.waitingBytes+len(data) > writeback.MaxBytes {
-		u.refused++
-	} else {
-		u.began, u.bytes = cmp.Or(u.began, f.env.Wall().UnixNano()), u.bytes+int64(len(data))
-		u.waiting, u.waitingBytes = append(u.waiting, data), u.waitingBytes+len(data)
-	}
-	if s.fs.Trouble() == nil {
-		u.handOver(s.fs)
-	}
-}
-
-// handOver gives the disk as much of what waits as its memory takes. It needs the lock.
-func (u *unsigned) handOver(fsys *writeback.FS) {
-	for len(u.waiting) > 0 && fsys.PutWithFolder(maybeOnAirDir+"/"+catalogue.ChunkName(0, uint64(u.began+u.count+1)), u.waiting[0]) == nil {
-		u.count, u.waitingBytes = u.count+1, u.waitingBytes-len(u.waiting[0])
-		u.waiting = slices.Delete(u.waiting, 0, 1)
-	}
-}
-
-// retry hands over what waits, and returns how many chunks the disk has still not been given.
-func (u *unsigned) retry(fsys *writeback.FS) (left int) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.handOver(fsys)
-	return len(u.waiting) + u.refused
 }
 
 func (s *stream) stretchesWith(item *spooled) []stretch {
@@ -216,7 +169,7 @@ func (s *stream) dropOffAir(ctx context.Context) {
 		if count := len(s.feed.offAir.all()); count > seen && s.spool.dropIf(ctx, s.isOffAir, s.setAside) {
 			seen = count
 		}
-		if !counted || s.feed.offAir.setAside.Load() > 0 {
+		if owed, _ := s.feed.unsigned.owed(); !counted || owed+s.feed.offAir.setAside.Load() > 0 {
 			counted = s.countSetAside()
 		}
 	}

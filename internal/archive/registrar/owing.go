@@ -14,7 +14,7 @@ import (
 	"umbra/internal/stream/sent"
 )
 
-// Senders, stations and the other origin can each hold something that belongs in the archive. Each counts as owing
+// Senders, stations and both origins can each hold something that belongs in the archive. Each counts as owing
 // until it has said that it does not, so silence settles nothing. Close and the console go by the same list.
 
 // A sender or a station is silent once it has not been heard for debtorSilence. Both speak at least once a second.
@@ -25,6 +25,8 @@ const (
 	SenderKind  = "sender"
 	StationKind = "station"
 	OriginKind  = "origin"
+	// LeftoversKind is an origin with files in its data folder that may be part of the show.
+	LeftoversKind = "leftovers"
 	// ForgottenKind stands for the senders and stations that only a lost disk knew of.
 	ForgottenKind = "forgotten"
 )
@@ -33,7 +35,7 @@ const (
 type Debtor struct {
 	Kind      string `json:"kind"`
 	Telescope string `json:"telescope,omitempty"`
-	// Left is its last count of a station's files, or else of seconds.
+	// Left is its last count of files if it is a station or has leftovers, or else of seconds.
 	Left int64 `json:"left"`
 	// Silent says that it is not being heard, so that Left may be out of date.
 	Silent bool `json:"silent"`
@@ -42,6 +44,9 @@ type Debtor struct {
 func (d Debtor) String() string {
 	who, what := fmt.Sprintf("the %s of %q", d.Kind, d.Telescope), fmt.Sprintf("%d s of the show", d.Left)
 	switch {
+	case d.Kind == LeftoversKind:
+		who, what = "an origin", fmt.Sprintf("%d of the files in not-archived/ and archive/maybe-on-air/ in its data folder "+
+			"(it archives sound that is sure to be from on air; play the rest, add what belongs to the show with 'umbra archive add', and take them out of those folders)", d.Left)
 	case d.Kind == OriginKind:
 		who = "the other origin"
 	case d.Kind == StationKind && d.Telescope == "":
@@ -144,6 +149,7 @@ func (r *Registrar) keepDebts(ctx context.Context) {
 	defer r.debts.save(r.FS)
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
 		r.recallDebts()
+		r.noteOwnDebt()
 		r.debts.save(r.FS)
 		if other, _, _ := r.other(); r.partnerAnswers() && len(r.debtsToShare(nil)) > 0 {
 			r.shareDebts(ctx, other) // the next round tries again
@@ -167,6 +173,8 @@ func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 	for _, d := range r.debts.all() {
 		switch {
 		case !r.mayOwe(d):
+		case d.Telescope == ownDebtor:
+			list = append(list, Debtor{Kind: LeftoversKind, Left: d.Left, Silent: !r.hears(d)})
 		case !d.Station:
 			list = append(list, Debtor{SenderKind, d.Telescope, d.Left, !r.hears(d)})
 		case !isForgotten(d.Debt):

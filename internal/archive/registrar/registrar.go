@@ -81,6 +81,7 @@ type Registrar struct {
 	readings         readings
 	backlog          backlog
 	debts            debts
+	ownWords         ownWords
 
 	unannounced  unannounced
 	interrupted  []signedAt // only finishInterrupted uses it, once the registrar runs

@@ -28,7 +28,7 @@ type Status struct {
 	ChunksWaiting int64 `json:"chunks_waiting"`
 	// WaitingAtOther of those were at the other origin, when it was last heard.
 	WaitingAtOther int64 `json:"chunks_waiting_at_other"`
-	// ChunksDropped went over the stream's byte budget. They were never signed.
+	// ChunksDropped came far faster than real time, or were larger than any chunk may be. They were never signed.
 	ChunksDropped int64 `json:"chunks_dropped"`
 	// ChunksLost could be neither archived nor kept here, or their files were damaged.
 	ChunksLost int64 `json:"chunks_lost"`

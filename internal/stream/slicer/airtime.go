@@ -136,7 +136,9 @@ func (s *Slicer) judgeWhole(c *openChunk) {
 	case verdict == offair.OnAir:
 		s.cfg.OnUnshown(whole)
 	default:
+		before := s.airtime.lost
 		s.discard(span)
+		c.lost = s.airtime.lost > before
 		s.setAside(c)
 	}
 }
@@ -197,7 +199,7 @@ func (s *Slicer) settle(why Delay) {
 		case offair.OnAir, offair.SeemsOnAir:
 			s.cfg.OnUnshown(c.sign(s.cfg.Signer))
 		case offair.SeemsOffAir:
-			s.airtime.lost++
+			s.airtime.lost, c.lost = s.airtime.lost+1, true
 			s.setAside(c)
 		}
 	}
@@ -239,7 +241,7 @@ func (s *Slicer) SetOffAir(now unit.Instant, decided offair.Stretches) {
 
 // judgeOpen takes the open chunk from viewers, and keeps it for the archive if it may have been on air.
 func (s *Slicer) judgeOpen() {
-	keep, c := false, s.open
+	keep, c, lost := false, s.open, s.airtime.lost
 	if c != nil && c.header.Seq != 0 {
 		keep, _ = s.judge()
 		c.waits = new(offair.Timing) // its rest may yet fall behind
@@ -247,7 +249,7 @@ func (s *Slicer) judgeOpen() {
 	s.hide()
 	if !keep && c != nil {
 		s.AbortChunk()
-		s.collect(c)
+		s.collect(c, s.airtime.lost > lost)
 	}
 }
 

@@ -7,12 +7,12 @@ import (
 )
 
 // A chunk that may have pictures from on air, and that neither viewers nor the archive can be given, is set aside for the operator.
-// It is over the budget, or an end falls into it, or it was still waiting at the end, or nobody can tell whether it was on air.
+// It is larger than any chunk may be, or part of a flood, or an end falls into it, or it was still waiting at the end, or nobody can tell whether it was on air.
 
 // collect has the rest of the source's newest chunk added to c, which is then set aside.
-func (s *Slicer) collect(c *openChunk) {
+func (s *Slicer) collect(c *openChunk, lost bool) {
 	if s.cfg.OnSetAside != nil {
-		s.aside = &openChunk{pending: c.bytes()}
+		s.aside = &openChunk{pending: c.bytes(), lost: lost}
 	}
 }
 
@@ -24,7 +24,7 @@ func (s *Slicer) writeAside(b []byte) {
 
 func (s *Slicer) setAside(c *openChunk) {
 	if c != nil && s.cfg.OnSetAside != nil {
-		s.cfg.OnSetAside(c.bytes())
+		s.cfg.OnSetAside(c.bytes(), c.lost)
 	}
 }
 

@@ -15,15 +15,18 @@ const (
 	overBudgetFor = 10 * time.Second
 	// longestChunk is the most time that passes on the source's clock while it makes a chunk.
 	longestChunk = chunkTime * 5 / 4
+	// A source whose chunks keep taking less than shortestChunk on its own clock is no camera.
+	shortestChunk = chunkTime / 4
 )
 
-// The budget is kept on two clocks. On the source's own, it says whether a chunk is too large, and must be dropped.
+// The budget is kept on two clocks. On the source's own, it says whether a chunk is too large for viewers.
 // On the origin's, it says what the tree can take now. They differ while a source catches up, and its bytes then wait.
 
 // sourceBudget is the budget on the source's clock.
 type sourceBudget struct {
 	debt      time.Duration // how far the source is ahead, counted from the start of its newest chunk
 	overUntil unit.Instant
+	flood     time.Duration // how far its chunks over the budget are ahead, if each takes shortestChunk
 }
 
 func (s *Slicer) budgetRate() unit.Rate { return s.cfg.Rate.Times(BudgetFactor) }
@@ -57,20 +60,21 @@ func (s *Slicer) Wait(now unit.Instant, size int) time.Duration {
 	return wait
 }
 
-// drop takes the open chunk from viewers, because it is over the budget. The archive gets it only if the budget may be out of date,
-// since a source that is really too fast would have the origin upload several copies of each second.
+// drop takes the open chunk from viewers, because it is over the budget. The archive still gets it, unless it is larger than any chunk may be,
+// or the source floods the origin with more seconds than pass.
 func (s *Slicer) drop(now unit.Instant) {
 	c := s.open
 	if !c.overBudget {
 		s.Dropped++
+		s.own.flood = min(s.own.flood+shortestChunk, 2*chunkTime)
 	}
 	s.idle, s.own.overUntil, c.overBudget = false, now.Add(overBudgetFor), true
-	if s.hide(); s.size <= chunk.MaxSize && s.cfg.MayLackRate != nil && s.cfg.MayLackRate() {
+	if s.hide(); s.size <= chunk.MaxSize && s.own.flood <= chunkTime {
 		return
 	}
 	if s.cfg.OnDropped != nil {
 		s.cfg.OnDropped(c.header.Seq)
 	}
 	s.AbortChunk()
-	s.collect(c)
+	s.collect(c, true)
 }

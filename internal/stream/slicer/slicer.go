@@ -51,10 +51,9 @@ type Config struct {
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)
 	// OnUnshown takes a whole chunk that was too late or too early to go out, for the archive.
-	OnUnshown   func(*chunk.Chunk)
-	OnDropped   func(seq uint64)
-	OnSetAside  func(data []byte)
-	MayLackRate func() bool
+	OnUnshown  func(*chunk.Chunk)
+	OnDropped  func(seq uint64)
+	OnSetAside func(data []byte, lost bool)
 }
 
 // Slicer turns source bytes into signed slices.
@@ -91,6 +90,7 @@ type openChunk struct {
 	header       chunk.Header // Seq is zero until the run has started
 	hidden       bool
 	overBudget   bool           // and kept for the archive all the same
+	lost         bool           // it is set aside, and counted as a loss of the show
 	waits        *offair.Timing // set while it is not known whether the chunk was on air
 	slices       int
 	parts        [][]byte
@@ -146,7 +146,7 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 	switch keep, waits := s.admit(now, st); {
 	case !keep || !started && s.cfg.Ended:
 		if s.airtime.lost > lost {
-			s.collect(new(openChunk))
+			s.collect(new(openChunk), true)
 		}
 		if started {
 			s.numbers.next()
@@ -174,7 +174,7 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 
 func (s *Slicer) noteStart(now unit.Instant, st Start) {
 	s.start, s.lastSize, s.size, s.beganAt, s.wroteAt = st, s.size, 0, now, now
-	s.own.debt = max(0, s.own.debt-st.After)
+	s.own.debt, s.own.flood = max(0, s.own.debt-st.After), max(0, s.own.flood-st.After)
 }
 
 // header returns that of the chunk with the next number.

@@ -26,15 +26,16 @@ var signer = chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedS
 // rig is an origin's driver, with a disk.
 type rig struct {
 	*Slicer
-	setAside [][]byte
-	now      unit.Instant
-	cadence  Cadence
-	disk     usedNumber
-	diskFull bool
-	unsafe   int // slices signed beyond what the disk had
-	slices   []*chunk.Slice
-	chunks   []*chunk.Chunk
-	unshown  []*chunk.Chunk
+	setAside  [][]byte
+	asideLost []bool
+	now       unit.Instant
+	cadence   Cadence
+	disk      usedNumber
+	diskFull  bool
+	unsafe    int // slices signed beyond what the disk had
+	slices    []*chunk.Slice
+	chunks    []*chunk.Chunk
+	unshown   []*chunk.Chunk
 }
 
 func start(now unit.Instant, run uint64, disk usedNumber) *rig {
@@ -51,9 +52,12 @@ func start(now unit.Instant, run uint64, disk usedNumber) *rig {
 				r.unsafe++
 			}
 		},
-		OnSetAside: func(data []byte) { r.setAside = append(r.setAside, data) },
-		OnUnshown:  func(c *chunk.Chunk) { r.unshown = append(r.unshown, c) },
-		OnChunk:    func(c *chunk.Chunk) { r.chunks = append(r.chunks, c) },
+		OnSetAside: func(data []byte, lost bool) {
+			r.setAside = append(r.setAside, data)
+			r.asideLost = append(r.asideLost, lost)
+		},
+		OnUnshown: func(c *chunk.Chunk) { r.unshown = append(r.unshown, c) },
+		OnChunk:   func(c *chunk.Chunk) { r.chunks = append(r.chunks, c) },
 	})
 	return r
 }

@@ -152,6 +152,13 @@ func (c *connection) answer(to io.Writer, request uplink.Request) error {
 		wait.For(c.conn.Context(), keyAnswerTime)
 		return uplink.Write(to, c.cfg.Ingest.IsAnothersKey(c.pass, func(key string) bool { return uplink.Fingerprint(q.Broadcast, key) == q.Fingerprint }))
 	}
+	if s := request.Sound; s != nil {
+		sound := sent.Sound{Name: s.Name, Telescope: c.pass.Telescope(), From: c.timeOf(s.From), To: c.timeOf(min(s.To, c.now()))}
+		if len(s.Data) == 0 {
+			return uplink.Write(to, c.cfg.Sounds.FateOfSound(sound))
+		}
+		return uplink.Write(to, c.cfg.Sounds.AddSound(sound, s.Data))
+	}
 	var seconds []sent.Second
 	for _, s := range request.Seconds {
 		if s.Tape == 0 || len(seconds) == uplink.MaxAsked {

@@ -26,6 +26,7 @@ const helloTime = 5 * time.Second
 type Config struct {
 	Ingest  *ingest.Ingest
 	Archive sent.Archive
+	Sounds  sent.SoundArchive
 	Debts   Debts
 	// Duty says whether this origin acts, whether the broadcast has been ended, and what the broadcast's time is.
 	Duty func() (acting, ended bool, date unit.Instant)

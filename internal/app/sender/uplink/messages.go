@@ -20,7 +20,7 @@ import (
 )
 
 // Version is that of the messages. Both ends must have the same.
-const Version = 5
+const Version = 6
 
 // Playable is the age up to which a second is sent for viewers. An origin shows none that is over half a second older.
 const Playable = 6 * time.Second
@@ -144,12 +144,21 @@ type Second struct {
 	Former     sent.FormerClock
 }
 
-// Request with a Chunk hands in its one second, and gets no answer. One with a Key gets a bool. Any other gets a []sent.Fate.
+// Request with a Chunk hands in its one second, and gets no answer. One with a Key gets a bool, and one with a Sound a sent.Fate. Any other gets a []sent.Fate.
 type Request struct {
 	_       struct{} `cbor:",toarray"`
 	Seconds []Second
 	Chunk   []byte
 	Key     *KeyQuestion
+	Sound   *Sound
+}
+
+// Sound is a sent.Sound on its way. Without Data, it only asks for its fate.
+type Sound struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	From, To unit.Instant
+	Data     []byte
 }
 
 // KeyQuestion asks whether a key is that of another telescope than the sender's.

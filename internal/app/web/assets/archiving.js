@@ -53,6 +53,11 @@ function debtorLine({ kind, telescope, left, silent }) {
       make("span", {}, "Senders and stations that only a lost or restored disk knew of. Once each has run again, run umbra archive vouch --delivered."),
       make("strong", { "data-tone": "degraded" }, "unknown"));
   }
+  if (kind === "leftovers") {
+    return make("li", {},
+      make("span", {}, "Sound or video in not-archived or archive/maybe-on-air in an origin's data folder. Sound that is sure to be from on air is archived by itself. Add what else belongs to the show, and take the files out."),
+      make("strong", { "data-tone": "degraded" }, plural(left, "file")));
+  }
   const amount = `${plural(left, kind === "station" ? "file" : "second")} left`;
   return make("li", {},
     make("span", {}, kind === "origin" ? "The other origin" : telescope ? `The ${kind} of ${telescope}` : kind === "sender" ? "The sender" : "A sender or a station"),

@@ -1,0 +1,155 @@
+package belated
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"slices"
+	"umbra/internal/app/director"
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/stream/offair"
+	"umbra/internal/stream/sent"
+)
+
+const (
+	// soundSteps is at how many moments of a file's time the choice of telescope is looked up.
+	soundSteps = 256
+	// rememberedSounds is how many archived files are remembered. One that is forgotten is only sent again.
+	rememberedSounds = 64
+)
+
+// Sounds implements sent.SoundArchive. No reader can leave out a file as it can a second, so one is archived only if it is sure to be from on air.
+type Sounds struct {
+	archive Archive
+	life    context.Context
+	stop    context.CancelFunc
+	adding  sync.WaitGroup
+
+	mu       sync.Mutex
+	busy     map[string]bool // the telescopes that have a file on its way; one each bounds the memory
+	archived []soundKey
+}
+
+type soundKey struct{ telescope, name string }
+
+// NewSounds returns one that works until its Run ends.
+func NewSounds(a Archive) *Sounds {
+	s := &Sounds{archive: a, busy: map[string]bool{}}
+	s.life, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Run returns once ctx has ended, and no file is on its way.
+func (s *Sounds) Run(ctx context.Context) error {
+	<-ctx.Done()
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.adding.Wait()
+	return nil
+}
+
+// Progress is Archived or Held for a file that AddSound has dealt with or cannot take yet, and otherwise Wanted.
+func (s *Sounds) Progress(sound sent.Sound) sent.Fate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress(sound)
+}
+
+func (s *Sounds) progress(sound sent.Sound) sent.Fate {
+	switch {
+	case slices.Contains(s.archived, soundKey{sound.Telescope, sound.Name}):
+		return sent.Archived
+	case s.busy[sound.Telescope] || s.life.Err() != nil:
+		return sent.Held
+	}
+	return sent.Wanted
+}
+
+// FateOfSound implements sent.SoundArchive.
+func (s *Sounds) FateOfSound(sound sent.Sound) (fate sent.Fate) {
+	progress := s.Progress(sound)
+	if progress == sent.Archived {
+		return progress
+	}
+	if s.archive.judge(func(j judge) { fate = j.fateOfSound(sound) }); fate == sent.Wanted {
+		return progress
+	}
+	return fate
+}
+
+// AddSound implements sent.SoundArchive.
+func (s *Sounds) AddSound(sound sent.Sound, data []byte) sent.Fate {
+	if fate := s.FateOfSound(sound); fate != sent.Wanted {
+		return fate
+	}
+	return s.AddOnAir(sound, data)
+}
+
+// AddOnAir is AddSound for a file that this origin has found to be Wanted, perhaps in an earlier run. It uses no date but To.
+func (s *Sounds) AddOnAir(sound sent.Sound, data []byte) sent.Fate {
+	if _, named := ingest.SoundWrittenAt(sound.Name); !named || new(mpeg4audio.ADTSPackets).Unmarshal(data) != nil {
+		return sent.Doubtful
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if fate := s.progress(sound); fate != sent.Wanted {
+		return fate
+	}
+	s.busy[sound.Telescope] = true
+	s.adding.Go(func() {
+		err := s.archive.Keep.AddSound(s.life, sound.Name, sound.To, data)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if delete(s.busy, sound.Telescope); err == nil { // otherwise it is offered again
+			s.archived = bounded.Push(s.archived, soundKey{sound.Telescope, sound.Name}, rememberedSounds)
+		}
+	})
+	return sent.Held
+}
+
+func (j judge) fateOfSound(s sent.Sound) sent.Fate {
+	from, span := j.node.Date(j.local.Add(-time.Since(s.From))), s.To.Sub(s.From)
+	if span <= 0 {
+		return sent.Doubtful
+	}
+	hasAllDecisions := j.node.DecisionsKnownUntil() >= from.Add(span) || j.refusal(from.Add(span)) == sent.Unwanted
+	if j.recovering || !hasAllDecisions || !j.node.KnowsAirtime(offair.At(from, span)) {
+		return sent.Unknown
+	}
+	choices := j.choices.Redated(func(d director.ChoiceDate) unit.Instant { return j.dateOfChoice(d, 0, from) })
+	switch fate := airtimeOf(s.Telescope, from, span, choices, j.offAir); {
+	case fate == sent.Wanted && j.closed:
+		return sent.Closed
+	case fate != sent.Wanted && time.Since(s.To) < settledAfter:
+		return sent.Unknown
+	default:
+		return fate
+	}
+}
+
+// airtimeOf says whether a telescope was the show's for all of a time, for none of it, or for a part.
+func airtimeOf(telescope string, from unit.Instant, span time.Duration, choices director.Choices, off offair.Stretches) sent.Fate {
+	chosen, aired := 0, 0
+	for i := range soundSteps + 1 {
+		at := from.Add(span / soundSteps * time.Duration(i))
+		if choices.StandingOf(telescope, at) != director.Chosen {
+			continue
+		}
+		if chosen++; !off.Touch(at, time.Nanosecond) {
+			aired++
+		}
+	}
+	switch {
+	case chosen > soundSteps && !off.Touch(from, span):
+		return sent.Wanted
+	case aired == 0:
+		return sent.Unwanted
+	}
+	return sent.Doubtful
+}
