@@ -19,7 +19,7 @@ func commentary(t *testing.T, url string, seconds int) *process {
 		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv %s", seconds, url)))
 }
 
-func filesIn(data, pattern string) (names []string) {
+func leftoversIn(data, pattern string) (names []string) {
 	paths, _ := filepath.Glob(filepath.Join(data, leftovers.Name, pattern))
 	for _, path := range paths {
 		names = append(names, filepath.Base(path))
@@ -27,14 +27,14 @@ func filesIn(data, pattern string) (names []string) {
 	return names
 }
 
-func keptSound(data string) []string { return filesIn(data, "*Z.aac") }
+func keptSound(data string) []string { return leftoversIn(data, "*Z.aac") }
 
 // endDuringCommentary leaves a file in a data folder that has sound from both sides of an end.
 func endDuringCommentary(origin *node, url, data string) {
 	t, camera := origin.t, commentary(origin.t, url, 600)
 	waited := func(bytes int64) func() bool {
 		return func() bool {
-			return slices.ContainsFunc(filesIn(data, "*.waiting.aac"), func(name string) bool {
+			return slices.ContainsFunc(leftoversIn(data, "*.waiting.aac"), func(name string) bool {
 				info, err := os.Stat(filepath.Join(data, leftovers.Name, name))
 				return err == nil && info.Size() > bytes
 			})
@@ -87,7 +87,7 @@ func TestAnOriginOwesTheSoundThatNoPictureCarriedUntilItHasArchivedIt(t *testing
 	t.Parallel()
 	origin := startOrigin(t)
 	commentary(t, origin.RTMPURL, 6).wait()
-	eventually(t, "the sound to wait for keepers", func() bool { return len(filesIn(origin.data, leftovers.OnAirPrefix+"*")) == 1 && origin.isOwed() })
+	eventually(t, "the sound to wait for keepers", func() bool { return len(leftoversIn(origin.data, leftovers.OnAirPrefix+"*")) == 1 && origin.isOwed() })
 	name := keptSound(origin.data)[0]
 	sound := textOf(t, filepath.Join(origin.data, leftovers.Name, name))
 	origin.stop()
@@ -113,7 +113,7 @@ func TestAnOriginArchivesNoSoundFromOffAirAndOwesWhatAnEndFallsInto(t *testing.T
 	must(t, os.RemoveAll(filepath.Join(origin.data, leftovers.Name)))
 
 	commentary(t, origin.RTMPURL, 6).wait()
-	eventually(t, "the sound to be called off air", func() bool { return len(filesIn(origin.data, leftovers.OffAirPrefix+"*")) == 1 })
+	eventually(t, "the sound to be called off air", func() bool { return len(leftoversIn(origin.data, leftovers.OffAirPrefix+"*")) == 1 })
 	eventually(t, "the archive to be closed", func() bool { return origin.closeArchive() == "" })
 	if archived := origin.archivedSound(); len(archived) > 0 {
 		t.Errorf("the archive has %q", archived)

@@ -17,10 +17,10 @@ func (o *Origin) OweLeftovers(folder uint64, count func() (files int, known bool
 }
 
 // AddSound returns nil once the file is archived under SoundTelescope.
-func (o *Origin) AddSound(ctx context.Context, name string, ended time.Time, data []byte) error {
+func (o *Origin) AddSound(ctx context.Context, name string, began time.Time, data []byte) error {
 	r := o.registrar.Load()
 	if r == nil {
 		return errStarting
 	}
-	return r.AddFile(ctx, SoundTelescope, name, ended, data, station.StationTimeout)
+	return r.AddFile(ctx, SoundTelescope, name, began, data, station.StationTimeout)
 }

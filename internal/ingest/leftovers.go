@@ -3,6 +3,7 @@ package ingest
 // What an encoder has sent, and no chunk can hold: every chunk begins with a picture, and states the format of its sound.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -19,7 +20,7 @@ type Leftovers interface {
 	Unstash(name string)
 }
 
-// SoundSource says whose a file of sound is. The last picture before it came at Since, unless the sound itself is longer than the time since then.
+// SoundSource says whose a file of sound is. Neither the sound nor the last picture before it came earlier than Since.
 type SoundSource struct {
 	Telescope string
 	Since     time.Time
@@ -33,8 +34,8 @@ const stashedAtOnce = 24
 
 const leftoverTime = "2006-01-02T15-04-05.000000000Z"
 
-// SoundWrittenAt returns the time in the name of a file that Keep was given.
-func SoundWrittenAt(name string) (_ time.Time, ok bool) {
+// SoundBegan returns the time in the name of a file that Keep was given.
+func SoundBegan(name string) (_ time.Time, ok bool) {
 	at, err := time.Parse(leftoverTime+".aac", name)
 	return at, err == nil
 }
@@ -54,9 +55,9 @@ func (s *session) keepSound(frames []soundFrame) {
 	if (&waitingSound{frames: frames}).length() < media.Second {
 		suffix = BriefSound
 	}
-	longest := max((&waitingSound{frames: frames}).length(), s.waiting.length()).Duration()
-	since := time.Now().Add(-max(longest, time.Since(s.lastAt)))
-	leftovers.Keep(leftoverName(suffix), withHeaders(frames), SoundSource{s.in.name, since})
+	began := s.waiting.heardAt.Add(-max((&waitingSound{frames: frames}).length(), s.waiting.length()).Duration())
+	since := slices.MinFunc([]time.Time{began, s.lastAt}, time.Time.Compare)
+	leftovers.Keep(began.UTC().Format(leftoverTime)+suffix, withHeaders(frames), SoundSource{s.in.name, since})
 }
 
 func withHeaders(frames []soundFrame) (data []byte) {

@@ -91,9 +91,9 @@ func (s *Sounds) AddSound(sound sent.Sound, data []byte) sent.Fate {
 	return s.AddOnAir(sound, data)
 }
 
-// AddOnAir is AddSound for a file that this origin has found to be Wanted, perhaps in an earlier run. It uses no date but To.
+// AddOnAir is AddSound for a file that this origin has found to be Wanted, perhaps in an earlier run. It uses no date but From.
 func (s *Sounds) AddOnAir(sound sent.Sound, data []byte) sent.Fate {
-	if _, named := ingest.SoundWrittenAt(sound.Name); !named || new(mpeg4audio.ADTSPackets).Unmarshal(data) != nil {
+	if _, named := ingest.SoundBegan(sound.Name); !named || new(mpeg4audio.ADTSPackets).Unmarshal(data) != nil {
 		return sent.Doubtful
 	}
 	s.mu.Lock()
@@ -103,7 +103,7 @@ func (s *Sounds) AddOnAir(sound sent.Sound, data []byte) sent.Fate {
 	}
 	s.busy[sound.Telescope] = true
 	s.adding.Go(func() {
-		err := s.archive.Keep.AddSound(s.life, sound.Name, sound.To, data)
+		err := s.archive.Keep.AddSound(s.life, sound.Name, sound.From, data)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if delete(s.busy, sound.Telescope); err == nil { // otherwise it is offered again

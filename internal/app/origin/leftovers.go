@@ -107,7 +107,7 @@ func (l *ownLeftovers) offer(s leftovers.Sound, read func() []byte) sent.Fate {
 	if fate := l.sounds.Progress(sound); fate != sent.Wanted {
 		return fate
 	}
-	sound.To, _ = ingest.SoundWrittenAt(s.Name)
+	sound.From, _ = ingest.SoundBegan(s.Name)
 	if data := read(); data != nil {
 		return l.sounds.AddOnAir(sound, data)
 	}

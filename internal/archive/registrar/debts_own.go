@@ -55,13 +55,13 @@ func (r *Registrar) noteOwnDebt() {
 }
 
 // AddFile archives one file of at most store.MaxBytes from memory. It gives up once it has made no progress for the timeout.
-func (r *Registrar) AddFile(ctx context.Context, telescope, name string, written time.Time, data []byte, timeout time.Duration) error {
+func (r *Registrar) AddFile(ctx context.Context, telescope, name string, at time.Time, data []byte, timeout time.Duration) error {
 	depositor := r.Depositor(timeout)
 	load := &upload.PendingShelf{Manifest: store.Describe(data), Read: upload.BytesSource(data)}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
 	}
-	file := catalogue.File{Name: name, Size: int64(len(data)), Time: catalogue.Nanos(written), Hash: sha256.Sum256(data)}
+	file := catalogue.File{Name: name, Size: int64(len(data)), Time: catalogue.Nanos(at), Hash: sha256.Sum256(data)}
 	reply, err := depositor.Commit(ctx, catalogue.Entry{Telescope: telescope, Files: []catalogue.File{file}}, []*upload.PendingShelf{load})
 	if err == nil && reply.Entry == nil {
 		return errors.New("the operator has withdrawn or replaced that file")
