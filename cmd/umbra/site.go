@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -38,6 +39,9 @@ func newSiteCommand() *cobra.Command {
 			}
 			cmd.PrintErrf("umbra: the page lacks part of the link, so write it again once these names can be looked up:\n%v\n", err)
 		}}
+		cfg.Inside = func(addr netip.AddrPort) {
+			cmd.PrintErrf("umbra: %s is no address of the internet, so only visitors on its own network can reach it.\n", addr)
+		}
 		if cfg.Link, err = invite.Parse(args[0]); err != nil {
 			return err
 		}

@@ -15,7 +15,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"umbra/internal/app/web"
 	"umbra/internal/net/invite"
@@ -43,6 +42,8 @@ type Config struct {
 	Gateway *url.URL
 	// LeftOut, if not nil, is told of names in the link that have no address, which the page then lacks.
 	LeftOut func(err error, onlyReplay bool)
+	// Inside, if not nil, is told of each address in the page that the internet cannot reach.
+	Inside func(netip.AddrPort)
 }
 
 // broadcast is what the page is told. A browser cannot look up a name, so these are IP addresses.
@@ -138,6 +139,14 @@ func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
 		return found
 	}
 	b.Origins, b.Entries, b.Keepers = resolve(cfg.Link.Origins), resolve(cfg.Link.Entries), resolve(cfg.Link.Keepers)
+	if errors.Is(err, errInsideAddress) {
+		return b, err
+	}
+	for _, addr := range slices.Concat(b.Origins, b.Entries, b.Keepers) {
+		if cfg.Inside != nil && isInside(addr) {
+			cfg.Inside(addr)
+		}
+	}
 	if err == nil {
 		return b, nil
 	}
@@ -149,23 +158,6 @@ func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
 		cfg.LeftOut(err, len(b.Origins) == 0)
 	}
 	return b, nil
-}
-
-// resolveEach waits for every name, because the page keeps the answers for good. It returns what it has found even with an error.
-func resolveEach(ctx context.Context, addresses []invite.Address) ([]netip.AddrPort, error) {
-	answers, failures := make([][]netip.AddrPort, len(addresses)), make([]error, len(addresses))
-	var lookups sync.WaitGroup
-	for i := range addresses {
-		lookups.Go(func() { answers[i], failures[i] = invite.Resolve(ctx, addresses[i:i+1]) })
-	}
-	lookups.Wait()
-	found := []netip.AddrPort{}
-	for _, addr := range slices.Concat(answers...) {
-		if !slices.Contains(found, addr) {
-			found = append(found, addr)
-		}
-	}
-	return found, errors.Join(failures...)
 }
 
 var (
