@@ -18,7 +18,7 @@ describes the product as it is today.
 - [Keeping what is not archived](keeping-what-is-not-archived.md)
 - [Making the small picture](small-picture-source.md)
 - [Two pictures in one player](two-pictures-one-player.md)
-- [Planning for two pictures](small-picture-plan.md)
+- [Planning for two pictures](small-picture-plan.md), and [the bounds of a plan](plan-bounds.md)
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)
 - [An encoder that is late, and one whose clock drifts](source-backlog.md)

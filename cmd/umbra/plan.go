@@ -22,7 +22,7 @@ func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan VIEWERS",
 		Short: "Say how many of an audience get the full picture, the small one and none",
-		Long: "Says how many of an audience get the full picture, the small one and none. If the uploads are\n" +
+		Long: "Says how many of an audience get the full picture, the small one and nleast. If the uploads are\n" +
 			"too few, it says what stream rate, or how many servers, would give the rest the full picture.",
 		Example: "  umbra plan 200,000 --phones 70% --servers 60",
 		Args:    cobra.ExactArgs(1),
@@ -74,20 +74,14 @@ func newPlanCommand() *cobra.Command {
 }
 
 func printPlan(out io.Writer, p capacity.Plan) error {
-	one, other := p.Counts, p.Counts
-	if p.Range != nil {
-		one, other = p.Range.Worst, p.Range.Best
-	}
+	least, most := p.Bounds.Least, p.Bounds.Most
 	cell := func(count int) string {
 		return fmt.Sprintf("%*s  %3.0f%%", len(capacity.Digits(p.Viewers)), capacity.Digits(count), 100*float64(count)/float64(p.Viewers))
 	}
-	row := func(name string, a, b int) string {
-		if p.Range == nil {
-			return fmt.Sprintf("%-13s  %s\n", name, cell(a))
-		}
-		return fmt.Sprintf("%-13s  %s  to  %s\n", name, cell(min(a, b)), cell(max(a, b)))
+	row := func(name string, from, to int) string {
+		return fmt.Sprintf("%-13s  %s  to  %s\n", name, cell(from), cell(to))
 	}
-	_, err := fmt.Fprint(out, row("Full picture", one.Full, other.Full), row("Small picture", one.Small, other.Small),
-		row("No picture", one.NoPicture, other.NoPicture), "\n", p.Text, "\n")
+	_, err := fmt.Fprint(out, row("Full picture", least.Full, most.Full), row("Small picture", least.Small, most.Small),
+		row("No picture", least.NoPicture, most.NoPicture), "\n", p.Text, "\n")
 	return err
 }

@@ -30,14 +30,12 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 			t.Parallel()
 			s, plan := planned(t, crowd, 30)
 			played := playedCounts(t, s, crowd.Viewers)
+			expectWithin(t, plan.Bounds, played)
 			if name != "short of upload" {
 				compareWithPlan(t, plan.Counts, plan.Counts, played)
-				return
-			}
-			if err := offPlan(t, plan.Counts, plan.Counts, played, 0.03); err != nil {
+			} else if err := offPlan(t, plan.Counts, plan.Counts, played, 0.03); err != nil {
 				t.Error(err)
 			}
-			knownbug.Open(t, "For a crowd that is short of upload, the plan's counts can be off by a little over 2% of the crowd.", offPlan(t, plan.Counts, plan.Counts, played, planSlack))
 		})
 	}
 }
@@ -50,32 +48,36 @@ func TestThePlanGivesACrowdOfPhonesItsRange(t *testing.T) {
 	t.Run("in a rush", func(t *testing.T) {
 		t.Parallel()
 		s, plan := planned(t, crowd, 30)
-		compareWithPlan(t, plan.Range.Worst, plan.Range.Best, playedCounts(t, s, crowd.Viewers))
+		played := playedCounts(t, s, crowd.Viewers)
+		compareWithPlan(t, plan.Range.Worst, plan.Range.Best, played)
+		expectWithin(t, plan.Bounds, played)
 	})
 	// The first 80 come slowly, and the others in a rush.
-	trickle := func(t *testing.T, others int) (*scenario.Scenario, *capacity.Range) {
+	trickle := func(t *testing.T, others int) (*scenario.Scenario, *capacity.Range, capacity.Bounds) {
 		s, plan := planned(t, crowd, 200)
 		first := s.Crowds[1]
 		first.Name, first.Count = "first", 80
 		s.Crowds[1].Count, s.Crowds[1].Arrive = others, scenario.Range{200, 220}
 		s.Duration, s.MeasureFrom, s.Churn, s.Crowds = 300, 280, nil, append(s.Crowds, first)
-		return s, plan.Range
+		return s, plan.Range, plan.Bounds
 	}
 	t.Run("the first stay", func(t *testing.T) {
 		t.Parallel()
-		s, ends := trickle(t, 520)
+		s, ends, bounds := trickle(t, 520)
 		played := playedCounts(t, s, crowd.Viewers)
 		compareWithPlan(t, ends.Worst, ends.Best, played)
+		expectWithin(t, bounds, played)
 		if float64(ends.Worst.NoPicture) > 1.1*played[2] {
 			t.Error("the worst case is over a tenth worse than this one")
 		}
 	})
 	t.Run("the first leave", func(t *testing.T) {
 		t.Parallel()
-		s, ends := trickle(t, 600)
+		s, ends, bounds := trickle(t, 600)
 		s.Faults = []scenario.Fault{{At: scenario.Fixed(225), Do: scenario.Quit, Who: "crowd:first", Share: 1}}
 		played := playedCounts(t, s, crowd.Viewers)
 		compareWithPlan(t, ends.Worst, ends.Best, played)
+		expectWithin(t, bounds, played)
 		var seen error
 		if played[2] > 1.1*float64(ends.Best.NoPicture) {
 			seen = fmt.Errorf("the best case has %d with no picture, and %.0f had none", ends.Best.NoPicture, played[2])
@@ -102,6 +104,17 @@ func planned(t *testing.T, crowd capacity.Crowd, arrivedBy float64) (*scenario.S
 func playedCounts(t *testing.T, s *scenario.Scenario, viewers int) [3]float64 {
 	r, all := play(t, s, Options{Workers: 1}), float64(viewers)
 	return [3]float64{all * (1 - r.LostShare), all * (r.LostShare - r.DarkShare), all * r.DarkShare}
+}
+
+// expectWithin allows no count outside the bounds that the plan prints.
+func expectWithin(t *testing.T, b capacity.Bounds, played [3]float64) {
+	t.Helper()
+	t.Logf("%.0f played, within %v", played, b)
+	for i, ends := range [3][2]int{{b.Least.Full, b.Most.Full}, {b.Least.Small, b.Most.Small}, {b.Least.NoPicture, b.Most.NoPicture}} {
+		if count := int(math.Round(played[i])); count < ends[0] || count > ends[1] {
+			t.Errorf("a count of %d is outside the plan's %d to %d", count, ends[0], ends[1])
+		}
+	}
 }
 
 // planSlack is the share of the crowd by which a low count may be off, since it is the difference of two high ones.

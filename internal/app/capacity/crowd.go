@@ -25,6 +25,9 @@ type Crowd struct {
 	ServerUpload, OriginUpload unit.Rate
 	// Small is the origin's --small, or zero for none.
 	Small unit.Rate
+
+	// luck is 1 for the most upload that Bounds allow for, -1 for the least, and otherwise 0.
+	luck float64
 }
 
 // Tier is a share of the computers, whose uploads are spread evenly between two rates.
@@ -56,8 +59,10 @@ const leastRange = 0.01
 // Plan is how a Crowd fares.
 type Plan struct {
 	Advice
+	// Counts are for average uploads and a rush. Only the Bounds say what to expect.
 	Counts
-	// Range is nil unless the Counts depend on how the crowd comes and goes. They are then only those for a rush.
+	Bounds Bounds `json:"bounds"`
+	// Range is nil unless the Counts depend on how the crowd comes and goes.
 	Range *Range `json:"range,omitzero"`
 	// ServersForPicture is how many more would give a picture to everybody whose line can download one.
 	ServersForPicture int `json:"servers_for_picture,omitzero"`
@@ -74,7 +79,7 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 		c.Servers += moreServers
 		return c
 	}
-	p := Plan{Counts: c.counts(stream, inARush)}
+	p := Plan{Counts: c.counts(stream, inARush), Bounds: c.bounds(stream)}
 	p.Advice = advise(c.Viewers, stream, c.ServerUpload, func(rate unit.Rate, more int) room {
 		r := with(more).outcomeAt(rate, inARush).room
 		if rate < stream && rate <= c.Small { // --small must be less than the stream's rate, so this is no remedy
@@ -94,7 +99,7 @@ func (c Crowd) Plan(stream unit.Rate) (Plan, error) {
 	if float64(ends.Worst.NoPicture-ends.Best.NoPicture) > leastRange*float64(c.Viewers) {
 		p.Range = &ends
 		p.Text += fmt.Sprintf(" Those who come first keep the full picture, so up to %s have none while they stay. As they leave, that falls, but not below %s.",
-			Digits(ends.Worst.NoPicture), Digits(ends.Best.NoPicture))
+			Digits(p.Bounds.Most.NoPicture), Digits(p.Bounds.Least.NoPicture))
 	}
 	return p, nil
 }

@@ -62,7 +62,11 @@ func (c Crowd) outcomeAt(stream unit.Rate, early taken) (o outcome) {
 	if r.small != 0 {
 		used, first = usableBesideSmall, min(wideStrict+wideOthers, c.hostsSupply(r, early.atOrigin, early.atServers).full)
 		places := first + usable*max(0, all.onlySmall-first*r.smallPerFull())
-		litStrict := min(c.ableTo(r.small, strict), usable*open.onlySmall, places)
+		reachable := open.onlySmall
+		if c.luck < 0 { // none of those who came first, and hold the open hosts' slots, needed an open host
+			reachable = max(0, reachable-first*r.smallPerFull())
+		}
+		litStrict := min(c.ableTo(r.small, strict), usable*reachable, places)
 		litOthers := min(c.ableTo(r.small, others), places-litStrict)
 		o.lit, o.unlit = litStrict+litOthers, (c.ableTo(r.small, strict)-litStrict)+(c.ableTo(r.small, others)-litOthers)
 		forStrict := min(litStrict*(1+tuning.Default.StrictSpare), open.onlySmall) // their spare slots can be nowhere else

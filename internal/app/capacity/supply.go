@@ -1,6 +1,8 @@
 package capacity
 
 import (
+	"math"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/local"
 )
@@ -43,14 +45,20 @@ func (r rates) supplyOf(upload unit.Rate, limits *local.Limits) supply {
 	return s
 }
 
-// meanSupply returns the slots of the average computer of one kind.
-func (c Crowd) meanSupply(r rates, limits *local.Limits) (mean supply) {
+// computersSupply returns the slots of so many computers of one kind.
+func (c Crowd) computersSupply(count float64, r rates, limits *local.Limits) (sum supply) {
+	var mean, squares supply
 	for _, t := range c.Uploads {
 		for i := range tierSamples {
-			mean.add(t.Share/tierSamples, r.supplyOf(t.From+(t.To-t.From).Times((float64(i)+0.5)/tierSamples), limits))
+			one := r.supplyOf(t.From+(t.To-t.From).Times((float64(i)+0.5)/tierSamples), limits)
+			mean.add(t.Share/tierSamples, one)
+			squares.add(t.Share/tierSamples, supply{one.full * one.full, one.leftOver * one.leftOver, one.onlySmall * one.onlySmall})
 		}
 	}
-	return mean
+	total := func(mean, square float64) float64 {
+		return max(0, count*mean+c.luck*luckyDeviations*math.Sqrt(count*max(0, square-mean*mean)))
+	}
+	return supply{total(mean.full, squares.full), total(mean.leftOver, squares.leftOver), total(mean.onlySmall, squares.onlySmall)}
 }
 
 // hostsSupply returns the given shares of the origin's slots and of the servers'.
@@ -58,8 +66,8 @@ func (c Crowd) hostsSupply(r rates, ofOrigin, ofServers float64) (hosts supply) 
 	server := r.supplyOf(c.ServerUpload, &local.ViewerLimits)
 	server.full = max(0, server.full-1) // it takes a slot, and is no viewer
 	server.onlySmall = max(0, min(server.onlySmall-1, r.smallIn(server)))
-	hosts.add(ofOrigin, r.supplyOf(c.OriginUpload, &local.OriginLimits))
-	hosts.add(ofServers*float64(c.Servers), server)
+	hosts.add(c.filled()*ofOrigin, r.supplyOf(c.OriginUpload, &local.OriginLimits))
+	hosts.add(c.filled()*ofServers*float64(c.Servers), server)
 	return hosts
 }
 
@@ -68,9 +76,23 @@ func (c Crowd) supplies(r rates) (open, all supply) {
 	open = c.hostsSupply(r, 1, 1)
 	all = open
 
-	computers, program := float64(c.Viewers)*(1-c.Phones), c.meanSupply(r, &local.ViewerLimits)
-	open.add(computers*(1-c.Browsers)*c.Open, program)
-	all.add(computers*(1-c.Browsers)*(1-c.Symmetric), program)
-	all.add(computers*c.Browsers*(1-c.Symmetric), c.meanSupply(r, &local.BrowserLimits))
+	computers := float64(c.Viewers) * (1 - c.Phones)
+	openPrograms, closedPrograms := computers*(1-c.Browsers)*c.Open, computers*(1-c.Browsers)*(1-c.Symmetric-c.Open)
+	tabs, reached := computers*c.Browsers*(1-c.Symmetric), 1.0
+	if c.luck < 0 && closedPrograms+tabs > 0 { // a relay behind a NAT feeds nobody until an open host introduces it
+		reached = min(1, c.introduced(openPrograms)/(closedPrograms+tabs))
+	}
+	open.add(c.filled(), c.computersSupply(openPrograms, r, &local.ViewerLimits))
+	all.add(c.filled(), c.computersSupply(openPrograms+reached*closedPrograms, r, &local.ViewerLimits))
+	all.add(c.filled(), c.computersSupply(reached*tabs, r, &local.BrowserLimits))
 	return open, all
+}
+
+// introduced returns how many relays behind NATs the origin, the servers and so many open programs can introduce.
+func (c Crowd) introduced(openPrograms float64) float64 {
+	guests := float64(local.OriginLimits.MaxClients + c.Servers*local.GuestsOn(c.ServerUpload))
+	for _, t := range c.Uploads {
+		guests += openPrograms * t.Share * float64(local.GuestsOn((t.From+t.To)/2))
+	}
+	return guests
 }

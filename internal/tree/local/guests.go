@@ -17,6 +17,9 @@ const (
 	guestsPerJoiner = 2
 )
 
+// GuestsOn returns how many relays behind NATs an open peer with that upload can introduce.
+func GuestsOn(upload unit.Rate) int { return min(int(upload/uploadPerGuest), mostGuests) }
+
 // MostClients returns how many peers may use the node as their standby, or as their assistant.
 // Each dial to a guest costs its assistant a handshake. So in a crowd, open peers take guests in proportion to their upload, less what their joiners need.
 func (n *Node) MostClients(kind wire.Intent) int {
@@ -27,7 +30,7 @@ func (n *Node) MostClients(kind wire.Intent) int {
 	if kind != wire.Guest || n.Position.IsRoot() || !n.Conns.NAT.Open() {
 		return n.Limits.MaxClients
 	}
-	most := min(int(n.Uplink.Capacity()/uploadPerGuest), mostGuests) - guestsPerJoiner*n.Full().Joiners
+	most := GuestsOn(n.Uplink.Capacity()) - guestsPerJoiner*n.Full().Joiners
 	if !crowd {
 		return max(n.Limits.MaxClients, most)
 	}
