@@ -78,6 +78,20 @@ func lossless() *Refusal {
 	}
 }
 
+func framesOutOfOrder() *Refusal {
+	return &Refusal{
+		Problem: "The encoder was refused: it sends B-frames, and its timestamps do not say when they are shown.",
+		Advice:  "Turn its B-frames off. In OBS set Output > Max B-frames to 0. With ffmpeg encode again, with -c:v libx264 in place of -c copy.",
+	}
+}
+
+func keyChanged() *Refusal {
+	return &Refusal{
+		Problem: "The encoder was hung up on: it published again on the same connection, with another key.",
+		Advice:  "Have it connect again after its key has been changed. Most encoders do that by themselves.",
+	}
+}
+
 func wrongKey(src source) health.Warning {
 	return health.Warning{Code: codeWrongKey, Severity: health.Notice,
 		Text:   fmt.Sprintf("An encoder (%s) was refused: it did not publish with the stream key.", src),
@@ -94,6 +108,12 @@ func connectionFailed(src source, why error) health.Warning {
 	return health.Warning{Code: codeConnection, Severity: health.Notice,
 		Text:   fmt.Sprintf("A connection (%s) ended without a usable stream: %v.", src, why),
 		Advice: "If it is your encoder, give it the address that the origin printed, starting with rtmp:// or srt://, and start it again."}
+}
+
+func srtRefused(cause string) health.Warning {
+	return health.Warning{Code: codeConnection, Severity: health.Notice,
+		Text:   "An SRT caller was refused: " + cause + ".",
+		Advice: "If it is your encoder, give it the address that the origin printed and leave SRT's other settings as they were. Or update it, or have it send by RTMP."}
 }
 
 func srtPortFailed(why error) health.Warning {

@@ -41,17 +41,17 @@ type sourceClock struct {
 	drift time.Duration
 }
 
-// date takes the next picture. first says that it is of a new connection, which may be the same encoder's, and rest is how long
+// date takes the next picture, which was made no later than latest. first says that it is of a new connection, which may be the same encoder's, and rest is how long
 // the encoder was silent before it. resumes says that the picture is a keyframe whose date leaps over a pause of the clock.
 // It must be a break, or the replay would take the leap for an exposure.
-func (c *sourceClock) date(now time.Time, f media.Frame, first bool, rest time.Duration) (_ time.Time, resumes bool) {
+func (c *sourceClock) date(now, latest time.Time, f media.Frame, first bool, rest time.Duration) (_ time.Time, resumes bool) {
 	dts := f.DTS
 	step := dts - c.dts
 	made := c.made.Add(step.Duration() + c.lostInExposure(now, rest))
-	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
-		made, *c = now, sourceClock{}
+	if late := latest.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
+		made, *c = latest, sourceClock{}
 	} else if late < 0 {
-		made, c.drift, c.trend.forgiven = now, c.drift+late, c.trend.forgiven+late
+		made, c.drift, c.trend.forgiven = latest, c.drift+late, c.trend.forgiven+late
 	}
 	c.drift = max(0, c.drift-max(0, step).Duration()/(steadySeconds*time.Second/crystalDrift))
 	c.arrivals.add(now, step.Duration(), len(f.Data))
@@ -163,15 +163,14 @@ type keyframeArrival struct {
 	overdue    bool // it came far later than its timestamp says
 }
 
-// next takes the next keyframe, and reports whether it may be from a backlog that is new, or shrinking. mayQueue says that the encoder
-// was running before it connected. If its clock is new to the origin, only the pace of its pictures can show that they are old.
-func (k *keyframeArrival) next(key keyframeArrival, mayQueue bool) (queued bool) {
+// next takes the next keyframe, and reports whether it is from a backlog that is new, or shrinking.
+func (k *keyframeArrival) next(key keyframeArrival) (queued bool) {
 	last, late := *k, key.came.Sub(key.made) > stallAfter
 	if *k = key; last.came.IsZero() {
-		return late || mayQueue
+		return late
 	}
 	step, took := (key.dts - last.dts).Duration(), key.came.Sub(last.came)
 	k.overdue = took > step+max(step, stallAfter)
 	stalled := k.overdue && !last.overdue // a source whose keyframes are all overdue is slow, and will not catch up
-	return late && (took < step/20*19 || stalled) || mayQueue && key.made.Sub(last.made) < step/4*3
+	return late && (took < step/20*19 || stalled)
 }

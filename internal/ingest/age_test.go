@@ -37,7 +37,7 @@ func TestABacklogIsDatedByItsTimestamps(t *testing.T) {
 			if time.Sleep(12 * time.Second); reconnects {
 				dts := c.dts
 				c = r.camera("b")
-				c.dts, c.pace.reconnects = dts, true
+				c.dts, c.reconnects = dts, true
 			}
 			c.rush(t, 24, frame.Duration()/2)
 			c.film(t, 60, 30)
@@ -93,7 +93,7 @@ func TestAnEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 	for first, want := range map[media.Ticks]time.Duration{0: 4 * time.Second, 100 * media.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			c, began := newRig(t).camera("a"), time.Now()
-			c.pace.reconnects, c.dts = true, first
+			c.reconnects, c.dts = true, first
 			if c.rush(t, 6, 0); (time.Since(began) - want).Abs() > 100*time.Millisecond {
 				t.Errorf("six seconds from %v on took %v, and not %v", first.Duration(), time.Since(began), want)
 			}
@@ -159,7 +159,7 @@ func (tr trip) run(each func(n int, wrong time.Duration, c *sourceClock, why sli
 		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
 			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
 		}
-		dated, resumes := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0, 0)
+		dated, resumes := c.date(arrived, arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0, 0)
 		if each(n, dated.Sub(made), &c, c.delay(arrived, resumes)); tr.originHolds {
 			c.arrivals.passedOn(free)
 		}
@@ -425,8 +425,8 @@ func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
 func TestAnEncoderThatStartsAgainFromZeroHasNoDrift(t *testing.T) {
 	var clock sourceClock
 	now := time.Unix(1e9, 0)
-	clock.date(now, media.Frame{DTS: 3 * 3600 * 30 * frame, IDR: true}, true, 0)
-	if clock.date(now.Add(time.Second), media.Frame{IDR: true}, true, 0); clock.drift != 0 {
+	clock.date(now, now, media.Frame{DTS: 3 * 3600 * 30 * frame, IDR: true}, true, 0)
+	if clock.date(now.Add(time.Second), now.Add(time.Second), media.Frame{IDR: true}, true, 0); clock.drift != 0 {
 		t.Errorf("its drift is %v", clock.drift)
 	}
 }

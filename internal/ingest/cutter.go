@@ -83,7 +83,7 @@ func (c *cutter) picture(p shot) (overlap int) {
 		}
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2
-		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Held: p.held, Unread: p.unread, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early, Lead: c.lead(f),
+		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Held: p.held, Unread: p.unread, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, Behind: p.behind, After: after, Early: early, Lead: c.lead(f),
 			OwnRhythm: ownCuts && !c.anchored && !wholeSeconds(c.gop), Sent: p.second.id, Telescope: p.second.telescope})
 		c.made = p.made
 		c.write(media.WithFollows(media.WithCounts(media.Head(init, isBreak), c.stretch, 0), follows))

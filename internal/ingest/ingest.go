@@ -4,13 +4,16 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
+//	showingorder.go, picturetimes.go                   the times that it left out
 //	sender.go                                          in place of all those, the seconds of an `umbra send`
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
+//	queue.go                                           how old they are when an encoder connects
 //	headstart.go                                       whether that wait grows
 //	recorder.go                                        how an `umbra send` has them wait on its disk instead
 //	losses.go, leftovers.go                            those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
+//	reserve.go, holes.go                               what the others keep, and which of that the show lacks
 //	pulse.go                                           whether inputs stopped together
 //	schedule.go, anchor.go, cutter.go                  chunks, written to the Sink
 //	meter.go, advice.go                                what the operator is told about them
@@ -56,6 +59,8 @@ type Start struct {
 	Delay                slicer.Delay
 	Doubt, Unread, Burst time.Duration
 	OwnRhythm            bool
+	// Behind is how much newer video is waiting at the origin already, if the chunk is from a queue.
+	Behind time.Duration
 	// After is how much of the stream has passed since the last chunk began.
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.
@@ -78,6 +83,9 @@ type Config struct {
 	Bars func() bool
 	// CutOff, if set, takes chunks of the video that was still waiting when an encoder was hung up on. It must not block.
 	CutOff func(chunk []byte)
+	// Late, if set, takes a second from an input in reserve, for whose time the show has no picture. It must not block.
+	// It calls archived if the archive takes the second, which then no longer counts as lost.
+	Late func(s sent.Second, chunk []byte, archived func())
 	// Leftovers may be nil.
 	Leftovers Leftovers
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
@@ -103,6 +111,7 @@ func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
 	sw.health, sw.log, sw.cutOff, sw.leftovers = cfg.Health, cfg.Log, cfg.CutOff, cfg.Leftovers
+	sw.late = cfg.Late
 	recorder, records := cfg.Sink.(Recorder)
 	sw.cutter = cutter{sink: cfg.Sink, atOnce: records, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.bars = cfg.Bars

@@ -38,7 +38,8 @@ type input struct {
 	sending atomic.Bool // it has an encoder whose pictures come in time
 	removed atomic.Bool
 	silent  atomic.Bool // see Ingest.FellSilent
-	recent  recentShots
+	reserve reserve
+	late    lateTape
 	pulse   pulse
 
 	lineMu sync.Mutex
@@ -135,6 +136,7 @@ func (in *input) detach() {
 	in.current.endSound()
 	in.cutter.close()
 	in.switcher.pause(in, false)
+	in.switcher.fillHoles(in, in.reserve.flush())
 	in.current = nil
 	in.pulse.stop()
 	in.meter.end()
@@ -185,8 +187,9 @@ func (in *input) stalled(s *session) {
 func (in *input) finish(s *session, err error) error {
 	defer s.cancel()
 	s.release()
-	s.endLook(true) // it has delivered all that it has
+	s.endLook(hungUp)
 	s.takeFrames(s.fields.flush())
+	s.takeTimed(s.order.flush())
 	if s.pictures == 0 {
 		s.fail(s.refused.why)
 	}

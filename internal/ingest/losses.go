@@ -71,7 +71,7 @@ func (c *collector) Write(p []byte) { c.data = append(c.data, p...) }
 func (s *session) mayHoldMore() bool {
 	patience := stallAfter + 2*s.exposure().Duration()
 	silent := len(s.bytes.pieces) == 0 && !s.turn.held.Load() && time.Since(s.lastAt) > patience
-	return s.pace.reconnects && (silent || s.in.clock.lastLate > patience+maxAhead)
+	return s.reconnects && (silent || s.in.clock.lastLate > patience+maxAhead)
 }
 
 // countLosses takes the error that ended the session's input. The caller holds in.mu.

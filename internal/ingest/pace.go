@@ -16,14 +16,10 @@ const (
 // pace says how long to hold the pictures of a source that is faster than real time, such as a file.
 // A source that has fallen behind is never held: it would stay late for good.
 type pace struct {
-	// reconnects says that the protocol's timestamps count from the encoder's start. One whose first picture is not
-	// its very first may have queued the others while it connected. It is let catch up.
-	reconnects bool
-
 	lastHeld time.Time
 
 	running bool
-	ahead   time.Duration
+	ahead   time.Duration // how far it may get ahead, if that is more than maxAhead, because it may have more in its queue
 	last    media.Ticks
 	due     time.Time // when the picture at last would come from a live source
 }
@@ -41,16 +37,13 @@ func (p *pace) early(dts media.Ticks, exposed bool) time.Duration {
 	p.last = dts
 	if !p.running {
 		p.start()
-		p.running, p.ahead = true, maxAhead
-		if p.reconnects && dts.Duration() > maxAhead {
-			p.ahead = maxQueued
-		}
+		p.running = true
 	} else if step >= -maxStepBack && step <= maxSkew || exposed {
 		// A small step back counts too, or the next step would count that time again.
 		// The 0.2% lets an encoder's clock run fast for days without building up lag.
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}
-	early := max(0, p.due.Sub(now)-p.ahead)
+	early := max(0, p.due.Sub(now)-max(p.ahead, maxAhead))
 	if early > 0 {
 		p.lastHeld = now
 	}

@@ -79,7 +79,8 @@ func takeRTMP(t *testing.T, sent []byte) *rig {
 	if publish, address, err := conn.Request(); err != nil || !publish || !slices.ContainsFunc(address, r.hasKey) {
 		t.Fatalf("publish %v to %q: %v", publish, address, err)
 	}
-	unpaced(r, func(s *session) error { return s.readRTMP(conn.Read) })
+	read := func() (rtmp.Message, error) { return conn.Read(func([]string, string) error { return nil }) }
+	unpaced(r, func(s *session) error { return s.readRTMP(read) })
 	return r
 }
 

@@ -23,11 +23,10 @@ type pictureTimes struct {
 }
 
 func (t *pictureTimes) of(stamp elementary.Stamp, slice elementary.Slice) (dts, pts media.Ticks) {
-	// The picture order count gives the order of showing. It counts fields, two to a frame.
 	var fields media.Ticks
 	ordered := !slice.IDR && slice.OrderBits > 0
-	if unused := 32 - slice.OrderBits; ordered {
-		fields = media.Ticks(int32((slice.Order-t.order)<<unused) >> unused)
+	if ordered {
+		fields = media.Ticks(orderSince(t.order, slice))
 	}
 	if t.sendsDTS = t.sendsDTS || stamp.DTS != stamp.PTS; stamp.Known && !t.sendsDTS {
 		stamp.DTS = t.decoding.of(stamp.PTS, t.pts, fields < 0)

@@ -48,6 +48,10 @@ type readAhead struct {
 	askedAt time.Time // when it began to wait for the next piece
 	came    coming    // of the piece that it took last
 	rest    piece     // what Read has left of that
+	taken   int       // bytes, so far
+	// overdue is called if alarm fires while it waits.
+	alarm   <-chan time.Time
+	overdue func()
 }
 
 // piece is the result of one read.
@@ -155,10 +159,20 @@ func (r *readAhead) next(timeout <-chan time.Time) (_ piece, ok bool) {
 			return r.take(piece{}, false), true
 		case <-timeout:
 			return piece{}, false
+		case <-r.alarm:
+			r.alarm = nil
+			r.overdue()
 		case r.dry <- struct{}{}:
 		}
 	}
 	return r.take(<-r.pieces, true), true
+}
+
+// callIfWaiting has next make a call, if it is waiting for bytes after some time. That replaces any earlier one, and nil only cancels it.
+func (r *readAhead) callIfWaiting(after time.Duration, call func()) {
+	if r.alarm, r.overdue = nil, call; call != nil {
+		r.alarm = time.After(after)
+	}
 }
 
 func (r *readAhead) take(p piece, open bool) piece {
@@ -169,7 +183,7 @@ func (r *readAhead) take(p piece, open bool) piece {
 	if silence := p.came.at.Sub(r.askedAt); silence >= leastRest {
 		r.rested.Add(int64(silence))
 	}
-	r.came, r.askedAt = p.came, time.Time{}
+	r.came, r.askedAt, r.taken = p.came, time.Time{}, r.taken+len(p.data)
 	return p
 }
 

@@ -93,7 +93,7 @@ func TestTheSlowClockOfACameraWhosePicturesAreRepeatedIsForgiven(t *testing.T) {
 				size = 800 * repeats
 			}
 			came := began.Add((dts-media.Ticks(n%repeats)*frame).Duration()*107/100 + time.Duration(n%repeats)*time.Millisecond)
-			dated, resumes := c.date(came, media.Frame{DTS: dts, IDR: n%30 == 0, Data: make([]byte, size)}, n == 0, 0)
+			dated, resumes := c.date(came, came, media.Frame{DTS: dts, IDR: n%30 == 0, Data: make([]byte, size)}, n == 0, 0)
 			if age := came.Sub(dated); age > slicer.UsualDelay {
 				t.Fatalf("with %d repeats, picture %d is %v old, and its delay is %v", repeats, n, age, c.delay(came, resumes))
 			}

@@ -103,7 +103,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 
 	session := input.newSession(ctx, src, func() { conn.Close() })
 	session.key = key
-	session.pace.reconnects, replies.pauses = true, &session.bytes.pauses
+	session.reconnects, replies.pauses = true, &session.bytes.pauses
 	session.bytes.start(session.ctx, patientReader{conn})
 	limited.R, limited.N = session.bytes, math.MaxInt64
 	err = session.readRTMP(func() (rtmp.Message, error) {
@@ -113,13 +113,22 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 		} else {
 			replies.release()
 		}
-		message, err := peer.Read()
+		message, err := peer.Read(func(server []string, name string) error { return in.mayPublishAgain(input, server, name) })
 		return message, replies.cause(err)
 	})
 	if r, ok := errors.AsType[*Refusal](err); ok {
 		replies.release()
 		reject(conn, peer, r.Error())
 	}
+}
+
+// mayPublishAgain refuses a later stream of a connection unless it shows the key that let the connection in, and no other input's.
+func (in *Ingest) mayPublishAgain(own *input, server []string, name string) error {
+	address := append(slices.Clip(server), name)
+	if in.find(func(i *input) bool { return slices.ContainsFunc(address, i.hasKey) != (i == own) }) != nil {
+		return keyChanged()
+	}
+	return nil
 }
 
 // patientReader gives each read idleLimit.

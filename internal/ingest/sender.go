@@ -219,7 +219,7 @@ func (t *Tape) takePicture(s *session, f media.Frame, part secondPart) {
 	in.awaitPicture()
 	in.take(shot{
 		frame: f, sound: media.Shifted(t.sound, s.shift), init: s.init, isBreak: isBreak, second: part,
-		queued: part.first && f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, false),
+		queued: part.first && f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}),
 		made:   made, held: st.Held, unread: st.Unread, delay: st.Delay, doubt: st.Doubt, burst: st.Burst,
 	})
 }

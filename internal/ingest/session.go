@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/slicer"
 )
 
 const (
@@ -42,21 +43,25 @@ type session struct {
 	hangUp func() // makes the session's reader fail
 
 	// Owned by the reader's goroutine.
+	parsed
 	err      error // why the session must end
-	ended    bool  // all of its input has been read
 	began    time.Time
 	sets     elementary.ParameterSets
-	audio    media.Audio    // the latest sound format; it takes effect at the next keyframe
 	settings media.Settings // in effect
 	init     []byte         // settings' initialisation segment
 	fields   fieldPairer
+	order    showingOrder
 	times    pictureTimes
 	hadIDR   bool
 	lastIDR  media.Ticks
 	pace     pace
 	turn     turn
 	holds    holds
+	queue    queue
+	queued   queuedPicture
 	bytes    *readAhead
+	// reconnects says that the protocol's timestamps count from the encoder's start, and not from the connection's.
+	reconnects bool
 	// recording says that the input is a file, whose pictures get no older by waiting.
 	recording bool
 	// repairWait is how long the protocol has held each picture because its encoder is far away, or has asked for that.
@@ -68,11 +73,7 @@ type session struct {
 	// repeatsHeaders says that each keyframe brings its headers again, so that damaged ones are soon replaced.
 	repeatsHeaders bool
 	refused        refusedHeaders
-	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
-	picturesMayBeLost bool
-	// lostPackets says that some have been lost or damaged since the last picture was taken in.
-	lostPackets bool
-	lastKey     keyframeArrival
+	lastKey        keyframeArrival
 	// firstStamp returns what the container has taken off the timestamps. With it, they go on across an encoder's connections.
 	firstStamp func() media.Ticks
 
@@ -143,8 +144,7 @@ func (s *session) picture(stamp elementary.Stamp, units [][]byte) {
 		s.hold(heldPicture{stamp, units})
 		return
 	}
-	s.lookAt(stamp)
-	s.afterLook(func() { s.takePicture(stamp, units) })
+	s.lookAt(heldPicture{stamp, units})
 }
 
 func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) {
@@ -161,6 +161,15 @@ func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) {
 }
 
 func (s *session) takeFrames(frames []codedPicture) {
+	for _, f := range frames {
+		ready, err := s.order.add(f)
+		s.fail(err)
+		s.takeTimed(ready)
+	}
+}
+
+// takeTimed takes frames whose times of showing are known.
+func (s *session) takeTimed(frames []codedPicture) {
 	for _, f := range frames {
 		if s.err == nil {
 			s.fail(s.takeFrame(f.stamp, f.units, f.slice))
@@ -258,7 +267,15 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
 	own := f
 	own.DTS += s.firstStamp()
-	made, resumes := in.clock.date(now, own, in.current != s, s.takeRest())
+	came, latest := now, now
+	if !s.queued.latest.IsZero() {
+		came, latest = s.bytes.came.at, s.queued.latest
+	}
+	made, resumes := in.clock.date(came, latest, own, in.current != s, s.takeRest())
+	delay := in.clock.delay(came, resumes)
+	if s.queued.behind > 0 && delay == slicer.Unexplained {
+		delay = slicer.InTransit
+	}
 	burst := in.clock.rhythm.period()
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
@@ -267,9 +284,10 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	if !s.recording {
 		held, unread = s.bytes.heldBefore(made), s.bytes.came.unread
 		s.judgeHold(now, held, unread)
+		unread += s.queued.doubt
 	}
 	lost := s.lostBefore(f.DTS, waited)
-	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
+	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}) || s.queued.doubt > 0 && s.queue.wasRunning
 	queued = queued && (burst == 0 || now.Sub(made) > longestGOP.Duration()) // the end of an exposure is as new as that camera gets
 	if in.current != s {
 		in.attach(s)
@@ -308,12 +326,13 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost, last: s.ended,
-		made: made.Add(-s.repairWait), held: held, unread: unread, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held + unread, burst: burst,
+		made: made.Add(-s.repairWait), held: held, unread: unread, delay: delay, behind: s.queued.behind, doubt: in.clock.drift + held + unread, burst: burst,
+		usualDelay: s.exposure().Duration() + s.repairWait,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	s.wasOnAir = in.switcher.onAir.Load() == in
-	in.clock.arrivals.passedOn(time.Now().Add(in.heldFor()))
+	in.clock.arrivals.passedOn(came.Add(time.Since(now) + in.heldFor()))
 	return nil
 }

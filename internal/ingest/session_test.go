@@ -26,6 +26,8 @@ var clipSettings = sync.OnceValue(func() media.Settings {
 
 // camera is a live encoder whose pictures have real headers and nothing else.
 type camera struct {
+	// hasLine says that the session is told when each picture has arrived.
+	hasLine bool
 	*session
 	dts    media.Ticks
 	hungUp chan struct{}
@@ -43,7 +45,9 @@ func (c *camera) shoot(idr bool, length media.Ticks) error {
 	if idr {
 		units = [][]byte{clipSettings().SPS, clipSettings().PPS, {0x65, 0x88, 0x84, 1}}
 	}
-	c.heard()
+	if c.heard(); c.hasLine {
+		c.bytes.came.at = time.Now()
+	}
 	c.picture(elementary.Stamp{DTS: c.dts, PTS: c.dts, Known: true}, units)
 	err := c.err
 	c.dts += length

@@ -35,7 +35,7 @@ type SRTListener struct {
 // ListenSRT binds a UDP address. The caller must go on to call Serve, which releases it.
 func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
 	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil)}}
-	l.greetings = &greetings{Logger: l.drainer}
+	l.greetings = &greetings{Logger: refusals{l.drainer, l.refused}}
 	resolved, err := net.ResolveUDPAddr("udp", addr) // the library takes no names
 	if err == nil {
 		l.ln, err = l.bind(resolved)
@@ -50,8 +50,14 @@ func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
 func (l *SRTListener) bind(addr net.Addr) (srt.Listener, error) {
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.Logger, config.ListenerControl = leastSRTLatency, l.greetings, prepareSocket
-	return srt.Listen("srt", addr.String(), config)
+	ln, err := srt.Listen("srt", addr.String(), config)
+	if err == nil {
+		takeOlderCallers(ln)
+	}
+	return ln, err
 }
+
+func (l *SRTListener) refused(cause string) { l.in.health.RaiseFor(srtRefused(cause), eventShownFor) }
 
 // prepareSocket undoes the library's SO_REUSEADDR, with which a second program could bind the port and take the encoder's packets.
 func prepareSocket(_, _ string, socket syscall.RawConn) error {
@@ -116,6 +122,11 @@ func (l *SRTListener) accept(ctx context.Context) error {
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
+		if req.Version() < keyedHandshake {
+			l.refused(srtTooOld)
+			req.Reject(srt.REJ_VERSION)
+			continue
+		}
 		latency := max(latencyFor(l.greetings.roundTrip(req)), askedLatency(req))
 		setLatency(req, latency)
 		src := source{"SRT", req.RemoteAddr().String()}
@@ -141,7 +152,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			defer done()
 			session := input.newSession(ctx, src, func() { conn.Close() })
 			session.key = input.key()
-			session.pace.reconnects, session.repairWait = true, latency-leastSRTLatency
+			session.reconnects, session.repairWait = true, latency-leastSRTLatency
 			session.readTS(stream)
 		})
 	}

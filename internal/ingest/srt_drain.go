@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,11 +35,15 @@ type drainer struct {
 }
 
 func (d *drainer) Print(topic string, socket uint32, _ int, _ func() string) {
-	if topic != hangUpTopic {
+	if !strings.HasPrefix(topic, controlTopics) {
 		return
 	}
-	if found, ok := d.calls.Load(socket); ok {
-		call := found.(*srtCall)
+	found, ok := d.calls.Load(socket)
+	if !ok {
+		return
+	}
+	call := found.(*srtCall)
+	if call.clock.countWraps(); topic == hangUpTopic {
 		call.hungUp.Store(true)
 		call.await(func() bool { return call.taken.Load() >= call.received() })
 	}
@@ -63,7 +68,7 @@ func (d *drainer) finish() {
 // follow returns conn's stream, whose end is put off until all of it is read or done is called.
 func (d *drainer) follow(conn srt.Conn, latency time.Duration) (call *srtCall, done func()) {
 	stop := make(chan struct{})
-	call = &srtCall{conn: conn, latency: latency, stopped: stop, queue: make(chan packet.Packet, queuedPackets)}
+	call = &srtCall{conn: conn, clock: clockOf(conn), latency: latency, stopped: stop, queue: make(chan packet.Packet, queuedPackets)}
 	d.calls.Store(conn.SocketId(), call)
 	go call.take()
 	return call, func() {
@@ -75,6 +80,7 @@ func (d *drainer) follow(conn srt.Conn, latency time.Duration) (call *srtCall, d
 // srtCall reads a caller's stream, and counts the packets that it has taken from the library.
 type srtCall struct {
 	conn    srt.Conn
+	clock   *srtClock
 	latency time.Duration
 	stopped <-chan struct{} // closed once the stream is no longer read
 	queue   chan packet.Packet

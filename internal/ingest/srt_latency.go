@@ -6,7 +6,6 @@ package ingest
 
 import (
 	"fmt"
-	"reflect"
 	"strings"
 	"time"
 
@@ -66,11 +65,8 @@ func (g *greetings) roundTrip(req srt.ConnRequest) time.Duration {
 
 // askedLatency returns the latency that the encoder wants. The library agrees to it if it is the longer one.
 func askedLatency(req srt.ConnRequest) time.Duration {
-	field := reflect.Indirect(reflect.ValueOf(req)).FieldByName("handshake")
-	if field.IsValid() && field.Type() == reflect.TypeFor[*packet.CIFHandshake]() {
-		if asked := (*packet.CIFHandshake)(field.UnsafePointer()).SRTHS; asked != nil {
-			return time.Duration(asked.SendTSBPDDelay) * time.Millisecond
-		}
+	if asked := privateField[*packet.CIFHandshake](req, "handshake"); asked != nil && (*asked).SRTHS != nil {
+		return time.Duration((*asked).SRTHS.SendTSBPDDelay) * time.Millisecond
 	}
 	return 0
 }
@@ -78,9 +74,7 @@ func askedLatency(req srt.ConnRequest) time.Duration {
 // setLatency changes the request's own copy of the listener's settings.
 // The library drops what it holds when it gives a silent caller up, so it must wait that much longer.
 func setLatency(req srt.ConnRequest, latency time.Duration) {
-	field := reflect.Indirect(reflect.ValueOf(req)).FieldByName("config")
-	if field.CanAddr() && field.Type() == reflect.TypeFor[srt.Config]() {
-		config := (*srt.Config)(field.Addr().UnsafePointer())
+	if config := privateField[srt.Config](req, "config"); config != nil {
 		config.ReceiverLatency, config.PeerIdleTimeout = latency, config.PeerIdleTimeout+latency-leastSRTLatency
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/sent"
 	"umbra/internal/stream/slicer"
 )
 
@@ -25,9 +26,12 @@ type shot struct {
 	delay   slicer.Delay
 	doubt   time.Duration
 	burst   time.Duration
-	queued  bool        // it is a keyframe that may be from a backlog
-	lost    media.Ticks // how much video was lost on the way just before it
-	second  secondPart
+	behind  time.Duration // how much newer video is waiting at the origin
+	// usualDelay is how long after its date a picture may be the newest of an input that is on time: its exposure, and the wait for repairs.
+	usualDelay time.Duration
+	queued     bool        // it is a keyframe that may be from a backlog
+	lost       media.Ticks // how much video was lost on the way just before it
+	second     secondPart
 }
 
 // opens reports whether an input can go on air at this shot: it is a keyframe, and not one within a sender's second.
@@ -37,8 +41,10 @@ func (s shot) opens() bool { return s.frame.IDR && (s.second.id.IsZero() || s.se
 type switcher struct {
 	health     *health.Set
 	log        *slog.Logger
-	cutOff     func([]byte) // Config.CutOff
+	cutOff     func([]byte)                      // Config.CutOff
+	late       func(sent.Second, []byte, func()) // Config.Late
 	leftovers  Leftovers
+	holes      holes
 	chunks     atomic.Uint64
 	lost       atomic.Int64 // in media.Ticks
 	unmeasured atomic.Int64
@@ -51,6 +57,8 @@ type switcher struct {
 	// blameless is the input on air, if it stopped in an outage that others shared, and has not been on time since.
 	blameless atomic.Pointer[input]
 	wanted    atomic.Pointer[input] // the operator's choice, until it has had a keyframe
+	// covered is the time up to which the last picture on air stands for the show. It is nil before the first.
+	covered atomic.Pointer[time.Time]
 
 	mu       sync.Mutex // held while the Sink is called
 	cutter   cutter
@@ -59,18 +67,41 @@ type switcher struct {
 }
 
 func (sw *switcher) picture(in *input, s shot) {
-	if sw.onAir.Load() != in && !sw.isNext(in, s) && in.recent.addInReserve(s, func() bool { return sw.onAir.Load() != in }) {
-		return
+	inReserve := in.reserve.add(s, func() bool { return sw.onAir.Load() != in })
+	if inReserve {
+		if sw.fillHoles(in, in.reserve.trim(sw.frontFor(in))); !sw.isNext(in, s) {
+			return
+		}
 	}
 	sw.mu.Lock()
 	defer sw.mu.Unlock()
-	in.recent.add(s)
-	if sw.onAir.Load() == in {
-		in.recent.take(func() {})
+	switch onAir := sw.onAir.Load() == in; {
+	case !inReserve && onAir:
+		in.reserve.noteOnAir(s)
 		sw.write(s)
-	} else if sw.isNext(in, s) {
+		return
+	case !inReserve: // it has been replaced meanwhile
+		in.reserve.add(s, func() bool { return true })
+	}
+	if sw.onAir.Load() != in && sw.isNext(in, s) {
 		sw.cutTo(in)
 	}
+}
+
+// frontFor returns the time from which the show would go on with an input in reserve. That is where its pictures end.
+// A sender goes on with its newest, since it offers the archive all others itself.
+func (sw *switcher) frontFor(in *input) time.Time {
+	keyframe, newest := in.reserve.last()
+	covered, now := sw.covered.Load(), time.Now()
+	switch {
+	case !keyframe.second.id.IsZero():
+		return newest
+	case covered == nil:
+		return time.Time{}
+	case covered.After(now):
+		return now
+	}
+	return *covered
 }
 
 // isNext reports whether an input in reserve should go on air at this picture. One that is catching up would take the show
@@ -92,10 +123,15 @@ func (sw *switcher) mayStandIn(in, stopped *input) bool {
 	return !shared && !in.pulse.falters()
 }
 
-// cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago, or has been on air. The caller holds mu.
+// cutTo puts an input on air, starting from its keyframe at the show's front. It reports false if it has none. The caller holds mu.
 func (sw *switcher) cutTo(in *input) bool {
 	old := sw.onAir.Load()
-	shots := in.recent.take(func() { sw.onAir.Store(in) })
+	front := sw.frontFor(in)
+	if keyframe, _ := in.reserve.last(); old.sending.Load() && (sw.awaited.Load() != in || !keyframe.isBefore(front)) {
+		front = keyframe.made // the operator wants it now
+	}
+	sw.fillHoles(in, in.reserve.trim(front))
+	shots := in.reserve.take(front, func() { sw.onAir.Store(in) })
 	if shots == nil {
 		return false
 	}
@@ -107,7 +143,7 @@ func (sw *switcher) cutTo(in *input) bool {
 		// The old one has not failed, so it returns when it can. Only a sender keeps its pictures of the outage.
 		sw.awaited.Store(old)
 		sw.wanted.CompareAndSwap(nil, old)
-		if old.recent.lastKeyframe().second.id.IsZero() {
+		if keyframe, _ := old.reserve.last(); keyframe.second.id.IsZero() {
 			first.lost = max(0, media.TicksOf(first.made.Sub(sw.lastMade)))
 		}
 		sw.health.RaiseFor(standsInAfterOutage(old.label(), in.label()), eventShownFor)
@@ -120,6 +156,7 @@ func (sw *switcher) cutTo(in *input) bool {
 	first.sound = slices.DeleteFunc(slices.Clone(first.sound), func(f media.Frame) bool { return f.DTS+f.Length < first.frame.DTS })
 	sw.shift = max(0, sw.cutter.end()-first.frame.DTS)
 	for _, s := range shots {
+		s.behind = max(s.behind, shots[len(shots)-1].made.Sub(s.made))
 		sw.write(s)
 	}
 	return true
@@ -129,7 +166,11 @@ func (sw *switcher) write(s shot) {
 	s.frame.DTS += sw.shift
 	s.sound = media.Shifted(s.sound, sw.shift)
 	sw.lost.Add(int64(s.lost))
+	if covered := sw.covered.Load(); covered != nil && s.delay != slicer.AtSource && s.made.Sub(*covered) > leastHole-stallAfter {
+		sw.holes.add(hole{sw.lastMade, s.made, s.lost > 0})
+	}
 	sw.lastMade = s.made
+	sw.covered.Store(new(s.made.Add(max(stallAfter, s.usualDelay))))
 	if time.Since(s.made) < shortestSilence {
 		sw.blameless.Store(nil)
 	}
@@ -183,54 +224,4 @@ func (sw *switcher) failOver(failed *input) {
 			return
 		}
 	}
-}
-
-// mostKept bounds the pictures since a keyframe that an input keeps. The stream's budget could not take more at once.
-const mostKept = longestGOP
-
-// recentShots is an input's pictures since its last keyframe, as long as none of them has been on air. So no picture goes on air twice.
-type recentShots struct {
-	mu       sync.Mutex
-	keyframe shot
-	shots    []shot // starts with keyframe; nil if that has been on air, or is more than mostKept ago
-}
-
-func (r *recentShots) add(s shot) { r.addInReserve(s, func() bool { return true }) }
-
-// addInReserve adds the picture unless the input has just gone on air, and has been emptied without it.
-func (r *recentShots) addInReserve(s shot, inReserve func() bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !inReserve() {
-		return false
-	}
-	switch {
-	case s.opens():
-		r.keyframe, r.shots = s, []shot{s}
-	case r.shots == nil || s.frame.DTS-r.keyframe.frame.DTS > mostKept || len(r.shots) > maxKeptShots:
-		r.shots = nil
-	default:
-		r.shots = append(r.shots, s)
-	}
-	return true
-}
-
-// maxKeptShots bounds them for an encoder whose clock stands still.
-const maxKeptShots = 600
-
-// take removes and returns the pictures, and if there are any calls taken before another can be added.
-func (r *recentShots) take(taken func()) (shots []shot) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.shots != nil {
-		taken()
-	}
-	shots, r.shots = r.shots, nil
-	return shots
-}
-
-func (r *recentShots) lastKeyframe() shot {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.keyframe
 }

@@ -162,7 +162,7 @@ func (in *Ingest) Preview(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := i.recent.lastKeyframe()
+	s, _ := i.reserve.last()
 	if s.init == nil {
 		return nil, fmt.Errorf("%s has sent no picture yet", i.label())
 	}

@@ -164,7 +164,7 @@ func TestACutToATelescopeWithABacklogWaitsUntilItHasCaughtUp(t *testing.T) {
 			b := r.telescope("b", 30)
 			time.Sleep(time.Until(began.Add(15 * time.Second)))
 			r.Prefer("")
-			c.dts, c.pace.reconnects = 3*media.Second, true
+			c.dts, c.reconnects, c.hasLine = 3*media.Second, true, true
 			c.rush(t, 16, frame.Duration()/4)
 			c.film(t, 90, 30)
 			if r.OnAir() != "" || !r.sending.Load() {

@@ -13,18 +13,11 @@ import (
 	"time"
 
 	"umbra/internal/base/wait"
-	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 
-const (
-	// lookFor is how long a newer encoder has to show that it is ahead of real time. Only one that finds another being held back is looked at.
-	lookFor = 3 * time.Second
-	// mostLookedAt bounds the frames that wait meanwhile, for an encoder whose clock stands still.
-	mostLookedAt = 2000
-	// maxInLine is how many encoders with one key may have video waiting. Each takes up to aheadBytes of memory.
-	maxInLine = 8
-)
+// maxInLine is how many encoders with one key may have video waiting. Each takes up to twice aheadBytes of memory.
+const maxInLine = 8
 
 // turn is a session's place among those of its input.
 type turn struct {
@@ -35,65 +28,10 @@ type turn struct {
 	held atomic.Bool
 
 	// Owned by the session's goroutine.
-	look   look
 	inLine bool
 	// These are for a Recorder. liveSince is the time of the first picture, or of the last that was early.
 	wasEarly  bool
 	liveSince time.Time
-}
-
-// look holds a newer encoder's first frames, until their pace is known.
-type look struct {
-	over, ahead bool
-	began       time.Time
-	first       elementary.Stamp
-	frames      []func()
-}
-
-// lookAt takes the stamp of each picture before that is taken in.
-func (s *session) lookAt(stamp elementary.Stamp) {
-	l := &s.turn.look
-	if l.over {
-		return
-	}
-	if l.began.IsZero() {
-		l.began, l.first = time.Now(), stamp
-	}
-	took := time.Since(l.began)
-	switch {
-	case s.leavesHolding() || !s.in.holdsAny():
-		s.endLook(false)
-	case stamp.Known && l.first.Known && (stamp.DTS-l.first.DTS).Duration() > took+maxAhead:
-		s.endLook(true)
-	case took >= lookFor || len(l.frames) >= mostLookedAt:
-		s.endLook(false)
-	}
-}
-
-// afterLook takes a frame in, at once or when the look is over.
-func (s *session) afterLook(take func()) {
-	l := &s.turn.look
-	if l.over || l.began.IsZero() {
-		take()
-		return
-	}
-	came := s.bytes.came
-	l.frames = append(l.frames, func() {
-		s.bytes.came = came
-		take()
-	})
-}
-
-func (s *session) endLook(ahead bool) {
-	if s.turn.look.over {
-		return
-	}
-	frames, came := s.turn.look.frames, s.bytes.came
-	s.turn.look = look{over: true, ahead: ahead && len(frames) > 0}
-	for _, take := range frames {
-		take()
-	}
-	s.bytes.came = came
 }
 
 // awaitTurn waits, before the first keyframe, until the older encoders have nothing left here.
@@ -104,9 +42,9 @@ func (s *session) awaitTurn() {
 	}
 	t.inLine = true
 	s.bytes.widen()
-	t.held.Store(t.look.ahead)
+	t.held.Store(s.queue.ahead)
 	older := s.in.joinLine(s)
-	if !t.look.ahead {
+	if !s.queue.ahead {
 		for _, o := range older {
 			o.turn.hurry()
 		}
@@ -115,7 +53,7 @@ func (s *session) awaitTurn() {
 		o.bytes.stopSoon()
 		o.awaitDry(s.ctx)
 	}
-	if t.look.ahead {
+	if s.queue.ahead {
 		s.pace.due = time.Now().Add(maxAhead) // the older one has used up the head start
 	}
 }

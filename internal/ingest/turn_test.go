@@ -114,7 +114,7 @@ func TestAConnectionThatBreaksWithVideoStillToComeIsALossOfUnknownLength(t *test
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
 			s := r.newSession(t.Context(), source{}, nil)
-			s.pace.reconnects = true
+			s.reconnects = true
 			silent, over := io.Pipe()
 			time.AfterFunc(tc.silence, func() { over.Close() })
 			s.readTS(io.MultiReader(bytes.NewReader(file), silent, iotest.ErrReader(tc.end)))

@@ -58,7 +58,7 @@ func (s *source) hasBacklogFrom(before time.Time) bool {
 
 // lostSeconds rounds up, so that the first loss shows.
 func (s *source) lostSeconds() int {
-	return int((time.Duration(s.lost.Load()) + time.Second - 1) / time.Second)
+	return int((time.Duration(max(0, s.lost.Load())) + time.Second - 1) / time.Second)
 }
 
 // countLostAtEnd adds the seconds of a late source that an end may have cut off. It returns how many more a stop of the origin would lose.
@@ -97,7 +97,7 @@ func (f *feed) BeginChunk(st ingest.Start) {
 			node.Feed.Connected()
 		}
 		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, Held: st.Held, Unread: st.Unread, Burst: st.Burst, After: st.After, Unsure: st.Early,
-			OwnRhythm: st.OwnRhythm, Lead: st.Lead, Sent: st.Sent, Telescope: st.Telescope})
+			Behind: st.Behind, OwnRhythm: st.OwnRhythm, Lead: st.Lead, Sent: st.Sent, Telescope: st.Telescope})
 	})
 }
 

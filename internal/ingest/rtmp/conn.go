@@ -66,7 +66,8 @@ func NewConn(rw io.ReadWriter) (*Conn, error) {
 
 // Read returns the next audio or video message. It answers commands, and passes over metadata.
 // Once the encoder has said that its stream is over, any end of the connection is io.EOF.
-func (c *Conn) Read() (Message, error) {
+// If it publishes again, mayPublish gets the parts of the server's address and the stream's new name, and an error of that ends the reading.
+func (c *Conn) Read(mayPublish func(server []string, name string) error) (Message, error) {
 	for {
 		m, err := c.next()
 		if err != nil && c.finished {
@@ -80,6 +81,9 @@ func (c *Conn) Read() (Message, error) {
 			return Message{m.kind, time.Duration(c.millis) * time.Millisecond, m.body}, nil
 		}
 		if cmd, ok := parseCommand(m); ok && cmd.name == "publish" { // again, on the same connection
+			if err := mayPublish(c.address, cmd.streamName()); err != nil {
+				return Message{}, err
+			}
 			c.Accept()
 		} else if ok {
 			c.finished = c.finished || cmd.endsStream()

@@ -95,6 +95,8 @@ type Slice struct {
 	SPS        *SPS
 	PPS        []byte
 	IDR, Intra bool
+	// Bipredicted says that it is a B slice.
+	Bipredicted bool
 	// FrameNumber counts reference pictures. The two fields of a frame share it.
 	FrameNumber uint32
 	// Field says that the picture is one field of a frame, and Bottom says which.
@@ -126,7 +128,7 @@ func (s *ParameterSets) readSlice(unit []byte, f *fields) (slice Slice, kind uin
 		return slice, 0, ErrNoParameterSet
 	}
 	sps := s.sps[set.sps]
-	slice = Slice{SPS: sps, PPS: set.unit, IDR: TypeOf(unit) == h264.NALUTypeIDR, Intra: kind == sliceI || kind == sliceSI}
+	slice = Slice{SPS: sps, PPS: set.unit, IDR: TypeOf(unit) == h264.NALUTypeIDR, Intra: kind == sliceI || kind == sliceSI, Bipredicted: kind == sliceB}
 	if !sps.usable() {
 		return slice, kind, nil
 	}

@@ -32,7 +32,7 @@ func (b *backlog) skips(now unit.Instant, st Start, interval time.Duration) bool
 	if b.skipping {
 		limit = BudgetBurst // the budget lets the rest out at once
 	} else if st.Break && st.Made >= b.liveFrom {
-		gaining = b.held // a cut ends the last chunk short, which says nothing of the new source's pace
+		gaining = b.held || st.Behind > chunkTime // a cut ends the last chunk short, which says nothing of the new source's pace
 	}
 	frozen := st.Made < b.liveFrom && (gaining || b.woke)
 	b.skipping, b.woke, b.held = !frozen && gaining && now.Sub(st.Made) > limit+st.Burst, false, false

@@ -24,6 +24,8 @@ type Start struct {
 	Unread time.Duration
 	// Burst is how much the source sends at a time, if it waits for a camera's exposures. That much lateness is no backlog.
 	Burst time.Duration
+	// Behind is how much newer video is waiting at the origin already, if the chunk is from a queue.
+	Behind time.Duration
 	// After is the time on the source's own clock since its last chunk began.
 	After time.Duration
 	// Lead is how long before Made the sound begins. That of a long exposure comes with the next picture.

@@ -1,0 +1,305 @@
+package ingest
+
+// An encoder may connect with a queue: pictures that it made while its line was down, or while it probed its input.
+// A picture is at least as old as the video that has arrived behind it. So a new connection's frames are parsed as they arrive,
+// and are dated only once its queue has drained. Where that cannot be awaited, they carry the doubt (journal/encoder-queues.md).
+
+import (
+	"time"
+
+	"umbra/internal/stream/elementary"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// calmFor is how long pictures must come in real time to show that no more are queued.
+	// The first chunk takes a second to make, so viewers get it no later for this wait.
+	calmFor = 500 * time.Millisecond
+	// lookFor is how long a connection that is neither calm nor gaining fast is waited for, if there is reason to expect a queue or a file.
+	// Any other gets twice calmFor.
+	lookFor = 3 * time.Second
+	// waitPerGain extends that wait by a multiple of what the connection has gained. It covers one that sends at 4/3 of real time, whose
+	// old pictures viewers would not be shown anyway.
+	waitPerGain = 3
+	// mostLookedAt bounds the frames that wait meanwhile. It is over maxQueued of the fastest camera and its sound.
+	mostLookedAt = 32 << 10
+)
+
+// lead measures how far a connection's timestamps have gained on the clock since its first picture.
+type lead struct {
+	began time.Time
+	last  elementary.Stamp
+	video time.Duration // from the first picture to the newest, without the jumps of its clock
+	now   time.Duration
+	most  time.Duration
+	// rise is the last time that it gained leastGain.
+	rise peak
+}
+
+// add takes a picture that arrived at some time. longestStep tells a hole in the pictures from a jump of their clock.
+func (l *lead) add(at time.Time, stamp elementary.Stamp, longestStep time.Duration) {
+	if l.began.IsZero() {
+		l.began, l.rise.grewAt = at, at
+	}
+	if !stamp.Known {
+		return
+	}
+	if step := stamp.DTS - l.last.DTS; l.last.Known && step >= -media.Second && step.Duration() <= longestStep {
+		l.video += step.Duration()
+	}
+	l.last, l.now = stamp, l.video-at.Sub(l.began)
+	l.most = max(l.most, l.now)
+	l.rise.grows(at, l.now)
+}
+
+// queue is what is known of the queue with which an encoder has connected.
+type queue struct {
+	lead lead
+	// wasRunning says that the timestamps show the encoder to have run before it connected.
+	wasRunning bool
+	// followsHeld says that it has found an older encoder being held back.
+	followsHeld bool
+
+	// The frames wait here until the look is over.
+	frames   []func()
+	pictures []lookedAt
+	over     bool
+	// ahead says that the source is faster than real time, and will wait for the older encoder.
+	ahead bool
+
+	// found is the lead when the look ended, and dated says that the pictures are dated by it, as those of a live source.
+	found time.Duration
+	dated bool
+	// replaying says that the frames which have waited are being taken in.
+	replaying bool
+	// level is the lead at which the queue seemed to have drained. One that goes on to gain on that has more, by an unknown amount.
+	level time.Duration
+	// settled says that no more of a queue is expected.
+	settled bool
+}
+
+// lookedAt is a picture that arrived during the look.
+type lookedAt struct {
+	at   time.Time
+	lead time.Duration
+}
+
+// A lookEnd says why the look at a connection is over.
+type lookEnd int
+
+const (
+	notLookedAt lookEnd = iota
+	drained             // its pictures come in real time
+	fellSilent
+	hungUp
+	outwaited // or it has sent all that there is room for
+)
+
+// queuedPicture is what the queue says of the picture that is being taken in.
+type queuedPicture struct {
+	// latest is when it was made at the latest. It is zero unless the picture waited for its date.
+	latest time.Time
+	// doubt is how much sooner it may have been made than that, or else than it arrived.
+	doubt time.Duration
+	// behind is how much newer video has arrived already.
+	behind time.Duration
+}
+
+// lookAt takes each picture as it is parsed, and has it taken in at once or when the look is over.
+func (s *session) lookAt(p heldPicture) {
+	q, at := &s.queue, s.bytes.came.at
+	if !q.over && q.lead.began.IsZero() {
+		q.wasRunning = s.reconnects && (s.firstStamp()+p.stamp.DTS).Duration() > s.source.firstStampWithin()
+		q.followsHeld = !s.leavesHolding() && s.in.holdsAny()
+		if at.IsZero() || !q.followsHeld && (s.recording || s.leavesHolding() && !q.wasRunning) {
+			s.endLook(notLookedAt)
+		}
+	}
+	if !q.settled {
+		q.lead.add(at, p.stamp, q.longestStep())
+		if q.over && at.Sub(q.lead.rise.grewAt) >= levelFor {
+			s.settleQueue()
+		}
+	}
+	lead := q.lead
+	s.afterLook(func() {
+		s.queued = q.says(lead)
+		s.takePicture(p.stamp, p.units)
+	})
+	if q.over {
+		return
+	}
+	s.stash(p)
+	if q.pictures = append(q.pictures, lookedAt{at, lead.now}); q.isCalm() {
+		s.endLook(drained)
+	} else {
+		s.lookOn()
+	}
+}
+
+// firstStampWithin returns the latest timestamp that an encoder gives its very first picture. ffmpeg begins MPEG-TS at 1.4 s.
+func (s source) firstStampWithin() time.Duration {
+	if s.protocol == "RTMP" {
+		return calmFor
+	}
+	return maxAhead
+}
+
+func (q *queue) longestStep() time.Duration {
+	if q.wasRunning {
+		return maxQueued // ffmpeg drops all of a queue that overflows
+	}
+	return maxExposure.Duration()
+}
+
+// isCalm reports whether the lead got as far in the second half of calmFor as in the first, and no further.
+// One that falls is no proof, since a new connection starts slowly on a long path. Nor is one that recovers from a stall.
+func (q *queue) isCalm() bool {
+	newest, risenFor := q.pictures[len(q.pictures)-1], calmFor/2
+	if q.lead.most > leastHold {
+		risenFor = calmFor
+	}
+	if newest.at.Sub(q.lead.began) < calmFor || newest.at.Sub(q.lead.rise.grewAt) < risenFor {
+		return false
+	}
+	i, halves, least := len(q.pictures)-1, [2]time.Duration{}, newest.lead
+	for half := range halves {
+		from := newest.at.Add(-calmFor / 2 * time.Duration(half+1))
+		if i < 0 {
+			return false
+		}
+		for halves[half], i = q.pictures[i].lead, i-1; i >= 0 && q.pictures[i].at.After(from); i-- {
+			halves[half], least = max(halves[half], q.pictures[i].lead), min(least, q.pictures[i].lead)
+		}
+	}
+	return (halves[0]-halves[1]).Abs() <= leastGain && q.lead.most-halves[0] <= 2*leastGain && halves[0]-least < calmFor-leastGain
+}
+
+// lookOn ends the look if it has lasted long enough, and otherwise has itself called when it may have.
+func (s *session) lookOn() {
+	q, now := &s.queue, time.Now()
+	patience, longest := 2*calmFor, lookFor
+	if q.wasRunning || q.followsHeld {
+		patience = lookFor
+	}
+	if q.wasRunning {
+		longest = maxQueued
+	}
+	silentAt, until := s.bytes.came.at.Add(patience/2), q.lead.began.Add(min(patience+waitPerGain*q.lead.most, longest))
+	switch waits := len(s.bytes.pieces) == 0; {
+	case len(q.frames) >= mostLookedAt || s.bytes.taken >= aheadBytes || !q.wasRunning && q.lead.most > maxQueued:
+		s.endLook(outwaited)
+	case waits && !now.Before(silentAt):
+		s.endLook(fellSilent)
+	case waits && !now.Before(until) || s.bytes.came.at.After(until):
+		s.endLook(outwaited)
+	default:
+		s.bytes.callIfWaiting(min(silentAt.Sub(now), until.Sub(now)), s.lookOn)
+	}
+}
+
+// afterLook takes a frame in, at once or when the look is over.
+func (s *session) afterLook(take func()) {
+	q := &s.queue
+	if q.over || q.lead.began.IsZero() {
+		take()
+		return
+	}
+	state := s.parsed.handOver()
+	came := s.bytes.came
+	q.frames = append(q.frames, func() {
+		s.parsed.takeOver(state)
+		s.bytes.came = came
+		take()
+	})
+}
+
+// endLook decides what the lead means, and takes in the frames that have waited.
+func (s *session) endLook(why lookEnd) {
+	q := &s.queue
+	if q.over {
+		return
+	}
+	s.bytes.callIfWaiting(0, nil)
+	q.over, q.found = true, q.lead.most
+	q.ahead = q.followsHeld && why != drained && (why == hungUp || q.found > maxAhead)
+	// A pipe has no line that could stretch a queue out, so what keeps gaining there is a file or a fast camera.
+	isFile := !q.wasRunning && (why == hungUp || q.found > maxQueued || why == outwaited && !s.reconnects) || s.recording
+	q.dated = why == drained || !q.ahead && !isFile && (q.found <= leastHold || q.wasRunning && q.found <= maxQueued)
+	if q.settled = why == notLookedAt || why == hungUp || !s.reconnects || isFile; isFile {
+		q.found = 0
+	}
+	if why != outwaited {
+		q.level = q.lead.most
+	}
+	if s.pace.start(); q.dated {
+		s.pace.due = s.pace.due.Add(-q.found)
+	} else if why == outwaited || why == hungUp {
+		s.pace.due = s.pace.due.Add(time.Since(q.lead.began)) // it is played from its start
+	}
+	if q.wasRunning && !q.ahead && q.found <= maxQueued {
+		s.pace.ahead = maxQueued - q.found
+	}
+
+	frames, state, came := q.frames, s.parsed.handOver(), s.bytes.came
+	q.frames, q.pictures, q.replaying = nil, nil, true
+	for i, take := range frames {
+		take()
+		frames[i] = nil
+	}
+	s.parsed.takeOver(state)
+	s.bytes.came, q.replaying = came, false
+	s.unstash()
+}
+
+// settleQueue is called once the lead has stayed level. If that ends a queue whose pictures are being held, they are let catch up.
+func (s *session) settleQueue() {
+	q := &s.queue
+	if q.mayHaveMore() && q.lead.most > maxAhead+harmlessHold && s.turn.held.Load() && !q.ahead && s.bytes.came.unread == 0 {
+		s.pace.due = s.pace.due.Add(-time.Since(s.bytes.came.at))
+	}
+	q.settled = true
+}
+
+// mayHaveMore reports whether an unknown part of the queue is still with the encoder.
+func (q *queue) mayHaveMore() bool { return !q.settled && q.lead.most-q.level > leastHold }
+
+// says takes the lead at a picture.
+func (q *queue) says(at lead) (p queuedPicture) {
+	known, possible := max(0, at.now), q.found
+	if q.dated {
+		known = max(known, q.found)
+	}
+	if q.mayHaveMore() {
+		possible = max(possible, maxQueued)
+	} else if !q.replaying {
+		return p
+	}
+	p.doubt = max(0, possible-known)
+	if q.dated && q.replaying {
+		p.latest, p.behind = q.lead.began.Add(at.video-q.found), q.lead.video-at.video
+	}
+	return p
+}
+
+// parsed is what the parser has found that bears on the next frame to be taken in.
+type parsed struct {
+	audio media.Audio // the latest sound format; it takes effect at the next keyframe
+	ended bool        // all of the input has been read
+	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
+	picturesMayBeLost bool
+	// lostPackets says that some have been lost or damaged since the last picture was taken in.
+	lostPackets bool
+}
+
+// handOver returns the state for a frame that must wait. The losses so far go with that frame.
+func (p *parsed) handOver() parsed {
+	state := *p
+	p.picturesMayBeLost, p.lostPackets = false, false
+	return state
+}
+
+// takeOver brings such a state back. It keeps the losses that no picture has accounted for yet.
+func (p *parsed) takeOver(state parsed) {
+	*p = parsed{state.audio, state.ended, p.picturesMayBeLost || state.picturesMayBeLost, p.lostPackets || state.lostPackets}
+}
