@@ -84,6 +84,9 @@ func TestArchiveCommandsWithTheOriginGone(t *testing.T) {
 	if kept, _ := os.ReadFile(mp4 + ".part"); !bytes.Equal(kept, content) {
 		t.Error("export has destroyed another program's file")
 	}
+	// Nobody can say whether the show went on.
+	archiveCommand(t, 1, "export", link, "--out", filepath.Join(dir, "whole.mp4"))
+	archiveCommand(t, 0, "export", link, "--out", filepath.Join(dir, "accepted.mp4"), "--accept-doubt")
 
 	keepers[0].kill()
 	keepers[1].kill()

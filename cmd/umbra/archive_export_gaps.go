@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/stream/chain"
+	"umbra/internal/stream/chunk"
 )
 
 // numbering is what export finds the gaps in.
@@ -151,17 +152,19 @@ func (n numbering) liveGaps(written []chain.Place) (gaps []gap) {
 // longestStep is the most by which one telescope's chunk can begin after another's with no room for a second between them.
 const longestStep = 1500 * time.Millisecond
 
-// isNextSecond goes by the dates where one sender's seconds follow another's, and where a late second lies beside a plain encoder's.
+// isNextSecond reports whether no picture is missing between two chunks of the file. It goes by the dates where one sender's seconds follow another's, and where a late second lies beside a plain encoder's.
 func (n numbering) isNextSecond(last, next chain.Place) bool {
-	if before, continues := n.continued[next.Seq]; continues && before == last.Seq {
+	ahead, compared := n.clocks.Ahead(next, last.Clock())
+	step := next.Time.Sub(last.Time) - ahead
+	forks := compared && step <= 0 && chunk.EpochOf(last.Seq) != chunk.EpochOf(next.Seq) // the file steps back to the other origin's pictures
+	if before, continues := n.continued[next.Seq]; continues && before == last.Seq || forks {
 		return true
 	}
 	from, to := last.Sent(), next.Sent()
 	if from.Tape == to.Tape || (from.IsZero() || to.IsZero()) && !last.SentLate() && !next.SentLate() {
 		return to.Follows(from)
 	}
-	ahead, compared := n.clocks.Ahead(next, last.Clock())
-	return compared && next.Time.Sub(last.Time)-ahead <= longestStep
+	return compared && step <= longestStep
 }
 
 // reportGaps prints them, and returns their count.

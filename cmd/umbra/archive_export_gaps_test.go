@@ -101,18 +101,20 @@ func TestExportReportsATakeoverAsAGapOnlyIfASecondIsMissing(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, backup [2]uint32 // the seconds that each has signed
 		gaps          int
+		otherPictures uint32
 	}{
-		"the backup goes on":                  {[2]uint32{1, 4}, [2]uint32{5, 8}, 0},
-		"it signs some seconds again":         {[2]uint32{1, 4}, [2]uint32{3, 8}, 0},
-		"it has all the span's seconds too":   {[2]uint32{3, 4}, [2]uint32{3, 8}, 0},
-		"the archive lacks one second of two": {[2]uint32{1, 3}, [2]uint32{5, 8}, 1},
+		"the backup goes on":                  {[2]uint32{1, 4}, [2]uint32{5, 8}, 0, 0},
+		"it signs some seconds again":         {[2]uint32{1, 4}, [2]uint32{3, 8}, 0, 0},
+		"it has all the span's seconds too":   {[2]uint32{3, 4}, [2]uint32{3, 8}, 0, 0},
+		"the archive lacks one second of two": {[2]uint32{1, 3}, [2]uint32{5, 8}, 1, 0},
+		"the two have other pictures at once": {[2]uint32{1, 6}, [2]uint32{3, 8}, 0, 100},
 	} {
 		var listed []catalogue.Item
 		for i, seconds := range [][2]uint32{c.first, c.backup} {
 			for second := seconds[0]; second <= seconds[1]; second++ {
 				seq := chunk.Number(uint32(1+i), second)
 				file := &catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: int64(second) * int64(time.Second)}
-				file.Facts.Start, file.Facts.Pictures.Print = catalogue.Keyframe, second
+				file.Facts.Start, file.Facts.Pictures.Print = catalogue.Keyframe, second+uint32(i)*c.otherPictures
 				file.Facts.Link = chain.Record{After: uint64(i) * chunk.Number(1, seconds[0]-1)}.Link()
 				listed = append(listed, catalogue.Item{File: file, Entry: &catalogue.Entry{Telescope: catalogue.Stream}})
 			}

@@ -70,7 +70,7 @@ func TestASpanThatEndsAtALateChunkHasTheLiveOnesToo(t *testing.T) {
 		for _, it := range inside {
 			got, written = got+fmt.Sprint(it.Place().Sent().Number), append(written, it.Place())
 		}
-		if gaps := (numbering{first: first, last: last}).gaps(written); got != want || gaps != nil {
+		if gaps := (numbering{first: first, last: last, clocks: chain.Clocks{}}).gaps(written); got != want || gaps != nil {
 			t.Errorf("the span %v has the seconds %q, and the gaps %v", ends, got, gaps)
 		}
 	}

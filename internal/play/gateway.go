@@ -70,6 +70,7 @@ func newGateway(hub *Hub, name string) *Gateway {
 	g := &Gateway{hub: hub, name: name}
 	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
 	g.mux.HandleFunc("GET /"+name+".m3u8", g.servePlaylist)
+	g.mux.HandleFunc("GET /"+name+unbrokenEnding, g.servePlaylist)
 	// A page names a segment's place in its decoder by a folder, because many caches ignore a query.
 	for _, place := range []string{"", "first", "next", movingUp} {
 		g.mux.HandleFunc("GET "+path.Join("/", name, place, "{file}"), func(w http.ResponseWriter, r *http.Request) { g.serveFile(w, r, place) })
@@ -206,7 +207,11 @@ func (v *gatewayView) whyRefused(current bool) string {
 // servePlaylist refuses while this gateway has less than others may have, so that the web server in front turns
 // to another. If the show itself has stopped, a refusal would only end every player, so they get a slow answer.
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
-	v := g.current.Load()
+	v, unbroken := g.current.Load(), strings.HasSuffix(r.URL.Path, unbrokenEnding)
+	if !unbroken && needsUnbroken(r.UserAgent()) {
+		g.redirectToUnbroken(w)
+		return
+	}
 	if len(v.files) == 0 {
 		unavailable(w, whyEmpty(v.problem, v.state))
 		return
@@ -216,7 +221,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	seen := v.seenBy(r)
-	if last := seen.last(); seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) {
+	if last := seen.last(); !unbroken && seen.state != playout.Ended && last.fetchers.waitsForNext(r, seen.added) {
 		// The old playlist may save the last segments of a player that is behind. One that a wrong guess about that would end never gets it.
 		if impatient := mayBeImpatient(r); impatient || seen.allHaveLast(r) {
 			needsLast := !impatient && last.fetchers.mayNotHaveBegun(r)
@@ -231,6 +236,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		case <-r.Context().Done():
 		}
 		v = g.current.Load()
+	}
+	if unbroken {
+		serveBytes(w, r, playlistType, playlistCaching, g.unbrokenPlaylist(v))
+		return
 	}
 	text, varies, caching := g.playlist(v.seenBy(r), r)
 	if varies {

@@ -41,8 +41,9 @@ type gatewayFile struct {
 	data, initData []byte
 	segment        *media.Segment // which data was made from
 	// spaced has the pictures for VLC if their settings are new with no break, as when the small picture is no longer encoded.
-	spaced  []media.Frame
-	fetched atomic.Bool // a player or a cache has asked for it
+	spaced   []media.Frame
+	unbroken *liveFile   // as the playlist of that name has it
+	fetched  atomic.Bool // a player or a cache has asked for it
 }
 
 func (f *gatewayFile) listedName() string {
@@ -119,7 +120,7 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, sameList bool, err err
 	} else if last != nil {
 		f.newSound = max(0, last.newSound-1)
 	}
-	m.last = f
+	m.last, f.unbroken = f, f.unbrokenAfter(last)
 	return f, continues && number == last.number+1, nil
 }
 
