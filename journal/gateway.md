@@ -22,3 +22,15 @@ A run that takes over at the next place [goes on with the other origin's count o
 
 The cost is that a gateway cannot split a long exposure, so its target duration then grows.
 [The figures](../docs/figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.
+
+## Players that hold to RFC 8216
+
+GStreamer 1.22 stood still for good when the origin restarted. The signed numbers had leapt by 131,000, and the new playlist shared no segment with the old. RFC 8216, 6.2.2, lets the number rise only by the segments removed.
+Two gateways must also agree on the numbers, whenever they started, or players go back when nginx turns from one to the other. No one playlist can do both after a gap.
+
+| Option | Result |
+| --- | --- |
+| The origin counts on after a restart | Not built. It would not cover a takeover, a dropped second or a gateway's own gap, and two starts from one snapshot would share numbers. |
+| Every gateway counts for itself | Not built. [Gateways that chose their own numbers](bugs/gateway-lifts-numbers-alone.md) disagreed. |
+| GStreamer gets its own text at the same address | Not built. A cache with the earlier recipe would pass it to browsers. |
+| A second playlist that the gateway numbers itself, to which GStreamer is redirected | Kept. From 22 to 30 s after a restart, GStreamer showed 240 of 240 pictures. |

@@ -20,6 +20,8 @@ Neither was kept. They save less than one exposure, and stay over the 8 s that c
 Only a stream that repeats the picture each second could leave a player nothing to finish. That would drop the camera's sound, which comes with the next picture, and add pictures that the encoder never made.
 HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-long-exposure) already.
 
+Refusing such a stream to VLC and mpv was weighed, and not built. The cut comes long after they have connected, so only refusing every long exposure would help, and they show those rightly until a cut.
+
 ## A change of the sample rate in an exported file
 
 | The file | Chromium |
@@ -31,7 +33,7 @@ HLS [has listed the whole length](players-that-keep-delay.md#a-cut-away-from-a-l
 | With LATM, which states the format in the stream | ffmpeg cannot put it into MP4. In Matroska there is no sound at all. |
 | Copied into Matroska | Does not start |
 
-So only encoding the sound again helps. `export` would then need ffmpeg, and would no longer give the archived sound.
+So only encoding the sound again helps. `export` would then need ffmpeg, and would no longer give the archived sound. It exits with 1 instead.
 
 ## An ordinary camera after a slow one
 
