@@ -32,11 +32,11 @@ func (v *Viewer) StandsIn(standsIn bool) { v.up.StandsIn(standsIn) }
 
 // HasSmall says whether the viewer can turn to the small picture. small is its node in that tree, or nil.
 func (v *Viewer) HasSmall(has bool, small *Viewer) {
-	width := upstream.UnknownWidth
+	var up *upstream.Upstream
 	if small != nil {
-		width = small.up.Width(v.node.Rate)
+		up = &small.up
 	}
-	v.up.HasSmall(has, width)
+	v.up.HasSmall(has, up)
 }
 
 // Began returns when the newest chunk that was played began, on the local clock, and how much later that may have been.

@@ -45,14 +45,13 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.enterBuilding(now, cfg)
 	v.up.Backdate(cfg.Waited)
-	v.up.CountAs(cfg.Device)
-	v.up.CountAsGateway(cfg.Gateway)
+	v.up.Counter().Relay.Device, v.up.Counter().Relay.Gateway = cfg.Device, cfg.Gateway
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}
 	v.SetOrigins(cfg.Origins)
 	v.AddEntries(cfg.Entries)
-	v.desk.Fetch, v.up.Restocked = v.up.Restock, v.desk.Restock
+	v.desk.Fetch, v.up.Restocked = v.up.Asker().Restock, v.desk.Restock
 	v.serve(&v.player.Store, v.up.Source())
 	return v
 }
@@ -73,7 +72,7 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		if v.node.Named {
 			v.node.Conns.AskedAtLink(now, p.Addr, m.Self.Reach)
 		}
-		v.up.TakeCounts(now, m)
+		v.up.Counter().TakeCounts(now, m)
 		v.desk.Answer(now, p.Addr, m)
 	}
 	// Without the stream its notes may be old. They are still of use to an origin that has lost its disk.
@@ -81,19 +80,7 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		v.notesDesk.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
 	}
 	v.receiveIndoors(now, p)
-	if v.up.OnAnswer(now, p.Msg) {
-		return
-	}
-	if m, ok := p.Msg.(*wire.Rally); ok {
-		v.up.OnRally(now, p.Addr, m)
-		return
-	}
-	if m, ok := p.Msg.(*wire.Call); ok {
-		v.up.OnCall(now, p.Addr, m)
-		return
-	}
-	if m, ok := p.Msg.(*wire.Beacon); ok {
-		v.up.OnBeacon(now, p.Addr, m)
+	if v.up.OnAnswer(now, p.Addr, p.Msg) {
 		return
 	}
 	c := v.node.Conns.Receive(now, p)
@@ -127,7 +114,7 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 		v.up.Round(now)
 		v.up.TakeOpenings(now, v.desk.OfferOpenings(now))
 		if v.desk.Busy() {
-			v.up.LookAround(now)
+			v.up.Asker().LookAround(now)
 		}
 		v.down.SendHeartbeats(now)
 		v.node.Rounds.Finished(now, v.down.Subtree.RoundLength())
@@ -154,7 +141,7 @@ func (v *Viewer) Mapped(now unit.Instant, addr netip.AddrPort) { v.node.Conns.NA
 
 // SetOrigins implements Node.
 func (v *Viewer) SetOrigins(addrs []netip.AddrPort) {
-	v.up.SetOrigins(addrs)
+	v.up.Asker().SetOrigins(addrs)
 	v.screen.AddEntries(nil) // the origins are its last directories
 }
 
@@ -167,7 +154,7 @@ func (v *Viewer) AddEntries(addrs []netip.AddrPort) {
 // TellPlayed is for a gateway that has listed a chunk with higher counts than the stream now has. The origin then leaps above them.
 func (v *Viewer) TellPlayed(now unit.Instant, played chunk.SignedHeader) {
 	if !v.done {
-		v.up.TellPlayed(now, played)
+		v.up.Asker().TellPlayed(now, played)
 	}
 }
 
@@ -204,7 +191,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s.OriginNow, s.Played, s.Audience = v.up.Clock().Now(now), p.Played, v.up.Watching()
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
 	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()
-	s.Wait, s.Unanswered = v.up.Waiting(now)
+	s.Wait, s.Unanswered = v.up.Asker().Wait(), v.up.Asker().Unanswered(now)
 	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()
 	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {
 		s.Depth = v.node.Position.Depth()

@@ -11,7 +11,7 @@
 **Causes.** Only a chunk replaced the saved proof, and only a slice replaced the last slice. The rule for overruled ends covered only a restarted viewer in the queue.
 And a viewer shows its proof only in a question, but it can dial its old parent again without asking anything.
 
-**Fix.** `Witness` in `internal/tree/upstream/heard_end.go` is now the one place that chooses the proof, both to show and to save.
+**Fix.** `Proof` in `internal/tree/upstream/witness/heard_end.go` is now the one place that chooses the proof, both to show and to save.
 It holds back any end that an origin has seen and answered "open" to, and shows the last chunk in its place. The saved proof always agrees with the saved state.
 A bulletin that is later than the last slice takes that slice's end back. A viewer that has an end shows it whenever the origin becomes its parent.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The limit of 18 s applied only to a node that had yet to play.
 
-**Fix** (`internal/tree/upstream/trial.go`). After that time a viewer that plays stops believing it, and releases the joiners below it.
+**Fix** (`internal/tree/upstream/finder/trial.go`). After that time a viewer that plays stops believing it, and releases the joiners below it.
 
 **Test.** The transcript `trial-ends-for-a-viewer`.
 

@@ -12,40 +12,39 @@ import (
 
 // news gets the bulletin from the origin when an ancestor passes the stream on without it. The node's children then have it from the node.
 type news struct {
-	u        *Upstream
 	missed   time.Duration // for how long the stream has flowed without a fresh bulletin
 	patience time.Duration // zero until the bulletin has been missed for tuning.BulletinPatience
 	checkAt  unit.Instant  // zero unless keepInTouch has a reason to ask
 }
 
-func (w *news) round(now unit.Instant) {
-	w.keepInTouch(now)
-	u, n := w.u, w.u.node
-	clock, newest := &u.player.Clock, n.Bulletins.Signed
+func (u *Upstream) fetchNews(now unit.Instant) {
+	u.keepInTouch(now)
+	w, n := &u.news, u.node
+	own, newest := &u.player.Clock, n.Bulletins.Signed
 	switch {
-	case newest != nil && newest.Run == clock.Run && clock.Now(now).Sub(newest.Time) < tuning.BulletinPatience:
+	case newest != nil && newest.Run == own.Run && own.Now(now).Sub(newest.Time) < tuning.BulletinPatience:
 		w.missed, w.patience = 0, 0
-	case u.parent.link == nil || !u.monitor.flowing(now):
+	case u.parent.Link == nil || !u.parent.Flowing(now):
 	case w.patience == 0 && w.missed >= tuning.BulletinPatience:
-		w.patience = w.missed + time.Duration(n.Position.Depth())*tuning.BulletinStagger + u.asker.crowdDelay()
+		w.patience = w.missed + time.Duration(n.Position.Depth())*tuning.BulletinStagger + u.asker.CrowdDelay()
 	case w.patience != 0 && w.missed >= w.patience:
 		w.missed, w.patience = 0, 0
-		u.asker.askOrigin(now, wire.ToHearNews)
+		u.asker.AskOrigin(now, wire.ToHearNews)
 	default:
 		w.missed += n.Rounds.Since(now)
 	}
 }
 
-// pause returns how often a viewer that asks for no place, and gets neither picture, asks for news. It is zero for any other.
+// newsPause returns how often a viewer that asks for no place, and gets neither picture, asks for news. It is zero for any other.
 // Nobody would tell such a viewer that the show has ended, or that an origin which has taken over sends no small picture.
-func (w *news) pause(now unit.Instant) time.Duration {
-	u, small := w.u, w.u.small()
+func (u *Upstream) newsPause(now unit.Instant) time.Duration {
+	small := u.small()
 	switch {
-	case u.rest.forgone && small != nil && !showing(small.player.State()):
+	case u.rest.Forgone && small != nil && !showing(small.player.State()):
 		return tuning.OrphanRetry
-	case u.node.Small() || u.parent.link != nil || small != nil && small.monitor.flowing(now):
+	case u.node.Small() || u.parent.Link != nil || small != nil && small.parent.Flowing(now):
 		return 0
-	case !u.rest.resting() && !u.indoors.StayIn && !u.standing.quiet(now):
+	case !u.state.Rests() && !u.indoors.StayIn && !u.waitlisted(now):
 		return 0
 	case u.player.State() == playout.Ended:
 		return tuning.EndedRetry
@@ -54,8 +53,8 @@ func (w *news) pause(now unit.Instant) time.Duration {
 }
 
 // keepInTouch asks the origin for news at that pace.
-func (w *news) keepInTouch(now unit.Instant) {
-	u, pause := w.u, w.pause(now)
+func (u *Upstream) keepInTouch(now unit.Instant) {
+	w, pause := &u.news, u.newsPause(now)
 	if pause == 0 {
 		w.checkAt = 0
 		return
@@ -64,12 +63,12 @@ func (w *news) keepInTouch(now unit.Instant) {
 		return
 	}
 	if w.checkAt != 0 {
-		u.timekeeper.due = now // only the signed time shows which run's bulletins to believe
-		u.asker.askOrigin(now, wire.ToHearNews)
+		u.clock.Doubt(now) // only the signed time shows which run's bulletins to believe
+		u.asker.AskOrigin(now, wire.ToHearNews)
 	}
-	w.checkAt = now.Add(pause + u.asker.crowdDelay())
+	w.checkAt = now.Add(pause + u.asker.CrowdDelay())
 	if small := u.small(); small != nil {
-		w.checkAt = w.checkAt.Add(small.asker.crowdDelay())
+		w.checkAt = w.checkAt.Add(small.asker.CrowdDelay())
 	}
 }
 
@@ -81,7 +80,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 	}
 	if b.Signed != before {
 		u.node.Allot(b.Signed)
-		u.node.Named = u.node.Uplink.Declared() && u.isRefuge()
+		u.node.Named = u.node.Uplink.Declared() && u.asker.IsAssigned()
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
 	}

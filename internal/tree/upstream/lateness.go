@@ -12,23 +12,22 @@ import (
 // lateness puts viewers that are falling behind before joiners. Such a viewer tells the origin, long before it loses a chunk.
 // While the bulletin says so, a joiner that brings no room does not start to play, even if it has a slot already.
 type lateness struct {
-	u      *Upstream
 	usual  time.Duration // the least of late
 	seenAt unit.Instant
 	since  unit.Instant // zero unless the viewer is falling behind
 	toldAt unit.Instant
 }
 
-// advance needs no deadline of its own, because a viewer that is falling behind is either being fed or is searching.
-func (l *lateness) advance(now unit.Instant) {
-	u, n := l.u, l.u.node
+// tellLate needs no deadline of its own, because a viewer that is falling behind is either being fed or is searching.
+func (u *Upstream) tellLate(now unit.Instant) {
+	l, n := &u.lateness, u.node
 	if !u.player.Admitted() {
 		return
 	}
 	late := u.player.Lateness(now)
 	l.usual, l.seenAt = min(late, l.usual+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
 	switch {
-	case late > tuning.FallingAnyway && u.finder.active && !u.rest.resting():
+	case late > tuning.FallingAnyway && u.state.Searches() && !u.state.Rests():
 		l.since = now // TellLateFor does not run while the viewer is losing seconds for want of a parent
 	case late < min(max(tuning.FallingAfter, l.usual+tuning.FallingBy), tuning.FallingAnyway):
 		l.since = 0
@@ -37,17 +36,16 @@ func (l *lateness) advance(now unit.Instant) {
 		l.since = now
 	}
 	watchingHere := min(cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience), n.Position.Audience) // the bulletin counts both pictures
-	useless := watchingHere >= tuning.SmallAudience || n.Quitting || u.indoors.Member || n.Bulletins.Newest.Ended || u.shortfall.proven() || u.parent.last.ID.IsZero()
-	if to := u.asker.originAddr(); !useless && to.IsValid() && now.Sub(l.since) < tuning.TellLateFor && now.Sub(l.toldAt) >= tuning.TellLateEvery {
+	useless := watchingHere >= tuning.SmallAudience || n.Quitting || u.indoors.Member || n.Bulletins.Newest.Ended || u.line.Shortfall.Proven() || u.parent.Last.ID.IsZero()
+	if to := u.asker.OriginAddr(); !useless && to.IsValid() && now.Sub(l.since) < tuning.TellLateFor && now.Sub(l.toldAt) >= tuning.TellLateEvery {
 		l.toldAt = now
 		m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Late: true}
-		u.counter.addTo(now, m) // its line may be losing much, so each datagram repeats the counts that have no parent to go to
+		u.counter.AddTo(now, m) // its line may be losing much, so each datagram repeats the counts that have no parent to go to
 		n.Conns.SendPlain(now, to, m)
 	}
 }
 
-// holds reports whether a joiner must wait for those who are watching.
-func (l *lateness) holds() bool {
-	u := l.u
-	return u.node.Bulletins.Newest.Late && u.claim.joiner() && u.counter.person && u.node.SafeSlots() == 0 && !u.indoors.fed
+// heldForLate reports whether a joiner must wait for those who are watching.
+func (u *Upstream) heldForLate() bool {
+	return u.node.Bulletins.Newest.Late && u.standing.Joiner() && u.standing.Person && u.node.SafeSlots() == 0 && !u.parent.Neighbour
 }

@@ -5,16 +5,13 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/upstream/parent"
 	"umbra/internal/tuning"
 )
 
 const (
-	// A viewer whose own parent has failed is at risk once it is cutOffLate late. Nearly all repairs are quicker.
-	cutOffLate = 2 * time.Second
-	// One whose stream is choked is once it is chokedEarly late, because that seldom mends, and befalls few at a time.
+	// A viewer whose stream is choked is at risk once it is chokedEarly late, because that seldom mends, and befalls few at a time.
 	chokedEarly = time.Second
-	// One that gets nothing from a sound parent is once it is fedLate late. Its oldest missing second then has 3.5 s left, which is enough to join another tree.
-	fedLate = 3500 * time.Millisecond
 	// One that is being fed is at risk if, at its present pace, it would be mostLate late within joinTakes.
 	mostLate  = 6 * time.Second
 	joinTakes = 3 * time.Second
@@ -43,14 +40,13 @@ const narrowLate = 7 * time.Second
 
 // FillsNarrowLine reports whether the viewer is fed over a downlink that has little room beside the stream, and is full.
 func (u *Upstream) FillsNarrowLine(now unit.Instant) bool {
-	return u.node.Narrow && u.parent.link != nil && u.downlink.full(now)
+	return u.node.Narrow && u.parent.Link != nil && u.line.Downlink.Full(now)
 }
 
 // skipMargin returns playout.Player.SkipMargin. Without one, a viewer on a narrow line would lose the next second soon after each that it gave up.
 func (u *Upstream) skipMargin() time.Duration {
 	const ample = 50 // slices, which is nearly two seconds at the usual rate
-	l := u.parent.link
-	if l == nil || u.node.Small() || !u.node.Narrow || !u.player.Admitted() || l.feed.head <= u.node.Store.Head()+ample {
+	if u.node.Small() || !u.node.Narrow || !u.player.Admitted() || !u.parent.Ahead(ample) {
 		return 0
 	}
 	return time.Second
@@ -58,33 +54,33 @@ func (u *Upstream) skipMargin() time.Duration {
 
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
-	late, f := u.player.Lateness(now), &u.finder
-	fed := now.Sub(u.monitor.progressAt) < tuning.StarvedAfter
+	late := u.player.Lateness(now)
+	fed := now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter
 	expected := u.outlook.expected(now, late, fed)
 	switch {
-	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.rest.resting():
+	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.state.Rests():
 		return false
-	case u.rest.resting() || f.urgent && f.intent == wire.Need:
+	case u.state.Rests() || u.state.Pressed() && u.state.Intent() == wire.Need:
 		return true
-	case u.shortfall.suspect():
+	case u.line.Shortfall.Suspect():
 		return late > chokedEarly
-	case u.parent.link == nil || f.cutOff():
-		return late > cutOffLate
+	case u.parent.Link == nil || u.finder.CutOff():
+		return late > parent.CutOffLate
 	case fed && u.FillsNarrowLine(now): // the small picture would take the little that the line has to catch up with
 		return late > narrowLate
 	case fed:
-		return late > cutOffLate && expected > mostLate
+		return late > parent.CutOffLate && expected > mostLate
 	case u.streamGoesOn(now):
-		return late > fedLate
+		return late > parent.FedLate
 	}
 	// The origin may have stopped, and then the whole audience is as late. So it is spread out, as its questions are.
 	share := float64(u.node.ID.Tag()%1024) / 1024
-	return late > fedLate+time.Duration(share*float64(u.node.Position.Audience)/tuning.CrowdRate*float64(time.Second))
+	return late > parent.FedLate+time.Duration(share*float64(u.node.Position.Audience)/tuning.CrowdRate*float64(time.Second))
 }
 
 // streamGoesOn reports whether there is any sign that the origin has signed slices which the viewer lacks.
 func (u *Upstream) streamGoesOn(now unit.Instant) bool {
 	bulletin, tip := &u.node.Bulletins.Newest, u.node.Store.Tip()
-	return now.Sub(u.monitor.newSliceAt) < tuning.StarvedAfter || u.finder.active && u.finder.outpaced ||
+	return now.Sub(u.parent.NewSliceAt) < tuning.StarvedAfter || u.finder.Outpaced() ||
 		tip != nil && bulletin.Run == tip.Run && bulletin.Time.Sub(tip.Time) > time.Second
 }

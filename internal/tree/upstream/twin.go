@@ -1,17 +1,70 @@
 package upstream
 
-import "umbra/internal/stream/playout"
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree/upstream/line"
+)
 
 // Pair has u, which is new and gets the small picture, use what the process's node in the full tree has found out, and will.
 func (u *Upstream) Pair(full *Upstream) {
-	u.twin, full.twin = full, u
+	u.pairParts(full)
+	full.pairParts(u)
 	u.down.Subtree.SendUp, u.down.Subtree.TakeOwn = u.sendOpenings, full.TakeOpenings
-	u.Meter = full.Meter
+	u.Meter, u.finder.Meter = full.Meter, full.Meter
 	u.Meter.SetTwin(measured{u})
-	u.asker.observer, u.asker.compared = full.asker.observer, full.asker.compared
-	u.asker.followTwin(&full.asker)
+	u.asker.FollowTwin(&full.asker, full.rest.Forgone)
+	u.counter.Pair(&full.counter)
 	u.node.Position.Audience = full.node.Position.Audience
-	u.counter.passedAt = u.asker.born
+}
+
+func (u *Upstream) pairParts(t *Upstream) {
+	u.twin, u.standing.Twin, u.assistant.Twin, u.finder.Twin, u.rest.Twin, u.clock.Twin = t, &t.standing, &t.assistant, t.player, &t.rest, &t.clock
+}
+
+// small returns the process's node in the small picture's tree, or nil if it has none or u is that node.
+func (u *Upstream) small() *Upstream {
+	if u.node.Twin == nil || u.node.Small() {
+		return nil
+	}
+	return u.twin
+}
+
+// HearsOfSmall reports whether the origin sends a small picture. Until a bulletin has come, an entry peer's word is enough.
+func (u *Upstream) HearsOfSmall() bool {
+	if bulletin := u.node.Bulletins.Signed; bulletin != nil {
+		return bulletin.Small
+	}
+	return u.asker.ToldOfSmall() || u.indoors.offersSmall()
+}
+
+// showing reports whether a state is that of a viewer who has the picture.
+func showing(s playout.State) bool {
+	return s == playout.Live || s == playout.SourceIdle || s == playout.Ended
+}
+
+// StandsIn says whether the viewer has been watching and now depends on u, which gets the small picture.
+func (u *Upstream) StandsIn(standsIn bool) { u.standing.StandsIn = standsIn }
+
+// HasSmall says whether the viewer can play the small picture. small is its node in that tree, or nil.
+func (u *Upstream) HasSmall(has bool, small *Upstream) {
+	u.rest.HasSmall, u.rest.Width = has, line.UnknownWidth
+	if small == nil {
+		return
+	}
+	from, quick := unit.Never, false
+	if l := small.parent.Link; l != nil {
+		from, quick = small.parent.Since.Add(-l.RTT), l.Feed.Heartbeat.Quick
+	}
+	u.rest.Width = small.line.Width(u.node.Rate, from, quick)
+}
+
+// Forgo has the viewer rest, for as long as its user wants.
+func (u *Upstream) Forgo(now unit.Instant, forgo bool) {
+	if u.rest.Forgone = forgo; forgo {
+		u.rest.Round(now)
+	}
 }
 
 // Clock returns the viewer's clock: that of the picture in whose tree the origin last told the time.
@@ -31,4 +84,27 @@ func (u *Upstream) Watching() int {
 		}
 	}
 	return int(newest.Watching)
+}
+
+// NewestNotes returns the operator's notes, from whichever picture has brought them last.
+func (u *Upstream) NewestNotes() []byte {
+	if u.twin != nil {
+		own, theirs := u.player.NotesSlice(), u.twin.player.NotesSlice()
+		if theirs != nil && (own == nil || u.signedLater(theirs, own)) {
+			return u.twin.player.Notes()
+		}
+	}
+	return u.player.Notes()
+}
+
+// signedLater reports whether slice a is newer than b, which may be of the other picture. Two runs' clocks cannot be compared,
+// so the run that last told the time comes first, and then the higher epoch.
+func (u *Upstream) signedLater(a, b *chunk.Slice) bool {
+	switch present := u.Clock().Run; {
+	case a.Run == b.Run:
+		return a.Time > b.Time
+	case a.Run == present || b.Run == present:
+		return a.Run == present
+	}
+	return a.Pos.Epoch() > b.Pos.Epoch()
 }

@@ -5,6 +5,8 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/upstream/line"
+	"umbra/internal/tree/upstream/parent"
 	"umbra/internal/tuning"
 )
 
@@ -21,15 +23,14 @@ const (
 
 // waiting follows what keeps a viewer from playing its first chunk.
 type waiting struct {
-	u          *Upstream
 	fedSince   unit.Instant // the stream has been arriving in time since then; zero if it is not
 	outpacedAt unit.Instant // when it last gave up slices that its parent had, to skip to newer ones
 }
 
-func (w *waiting) round(now unit.Instant) {
-	u := w.u
+func (u *Upstream) followWait(now unit.Instant) {
+	w := &u.waiting
 	skipping := u.player.Want(now) == 0
-	if l := u.parent.link; skipping && l != nil && l.feed.head > u.node.Store.Head() && now.Sub(u.monitor.since) > tuning.SlowFor {
+	if skipping && u.parent.Ahead(0) && now.Sub(u.parent.Since) > tuning.SlowFor {
 		w.outpacedAt = now
 	}
 	if skipping {
@@ -41,25 +42,25 @@ func (w *waiting) round(now unit.Instant) {
 
 // WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
-	state, _ := u.player.StateAt(now)
+	shown, _ := u.player.StateAt(now)
 	switch w := &u.waiting; {
-	case u.rest.forgone:
+	case u.rest.Forgone:
 		return ""
-	case u.indoors.StayIn && u.parent.link == nil && (state == playout.Queued || state == playout.Behind && u.indoors.Barred):
+	case u.indoors.StayIn && u.parent.Link == nil && (shown == playout.Queued || shown == playout.Behind && u.indoors.Barred):
 		return u.indoors.waitCause()
-	case (u.rest.resting() || u.blamesLine(now) && u.monitor.trouble != silent) && (state == playout.Queued || state == playout.Behind):
+	case (u.state.Rests() || u.blamesLine(now) && u.parent.Trouble != parent.Silent) && (shown == playout.Queued || shown == playout.Behind):
 		return ForDownload
-	case state == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
+	case shown == playout.Behind && (u.parent.Link == nil || u.state.Pressed()) && u.node.Bulletins.Newest.Room == 0 && u.asker.Unanswered(now) < tuning.OrphanRetry:
 		return ForRoom // its questions are answered, and there is no place
-	case state == playout.Behind && u.shortfall.outpaced(now) && (u.node.Bulletins.Newest.Room > 0 || u.node.Position.Depth() == 1):
+	case shown == playout.Behind && u.line.Shortfall.Outpaced(now) && (u.node.Bulletins.Newest.Room > 0 || u.node.Position.Depth() == 1):
 		return ForDownload // there may be too few senders to prove it, but it has the best parent or could have had another
-	case state != playout.Queued:
+	case shown != playout.Queued:
 		return ""
-	case u.parent.link == nil && u.asker.queued || u.parent.link != nil && (u.node.Position.OnTrial || u.lateness.holds()):
+	case u.parent.Link == nil && u.state.TurnedAway() || u.parent.Link != nil && (u.node.Position.OnTrial || u.heldForLate()):
 		return ForRoom
-	case u.parent.link != nil && u.shortfall.suspect():
+	case u.parent.Link != nil && u.line.Shortfall.Suspect():
 		return ForDownload
-	case u.parent.link != nil && w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
+	case u.parent.Link != nil && w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
 		return ForSource
 	case w.outpacedAt != 0 && now.Sub(w.outpacedAt) < tuning.BlameDownloadFor:
 		return ForDownload
@@ -72,8 +73,20 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	if u.Notes == nil {
 		return unit.Never
 	}
-	return u.Notes.Advance(now, u.parent.link == nil && !u.standing.listed(now) && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.indoors.StayIn && u.player.State() == playout.Queued || u.player.State() == playout.Behind))
+	return u.Notes.Advance(now, u.parent.Link == nil && !u.listed(now) && !u.node.Bulletins.Newest.Ended && (u.state.TurnedAway() || u.state.Rests() || u.indoors.StayIn && u.player.State() == playout.Queued || u.player.State() == playout.Behind))
 }
 
 // Backdate says how long the user had waited before the node started.
-func (u *Upstream) Backdate(waited time.Duration) { u.asker.born = u.asker.born.Add(-waited) }
+func (u *Upstream) Backdate(waited time.Duration) { u.standing.Born = u.standing.Born.Add(-waited) }
+
+// LineIsSlow reports whether the viewer's line is thought too slow for the stream.
+func (u *Upstream) LineIsSlow(now unit.Instant) bool {
+	return u.blamesLine(now) || u.line.Shortfall.Suspect() && !u.Idle(now) || u.WaitCause(now) == ForDownload
+}
+
+// blamesLine reports whether the line was found too slow, and that verdict still stands. A slow parent looks the same as a slow line,
+// so the verdict lapses if the viewer finds no place in which to test it again, unless the small picture confirms it.
+func (u *Upstream) blamesLine(now unit.Instant) bool {
+	untested := u.state.Searches() && u.Idle(now) && now.Sub(u.state.Began()) > tuning.QueuedAfter
+	return u.line.Shortfall.Proven() && (!untested || u.rest.Width == line.TooNarrow)
+}

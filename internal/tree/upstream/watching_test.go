@@ -9,17 +9,19 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/upstream/parent"
+	"umbra/internal/tree/upstream/search"
 	"umbra/internal/tuning"
 )
 
 // newWatcher returns a viewer that has played, and whose parent has sent it all that there is. Its newest slice is so late.
 func newWatcher(now unit.Instant, out *sent, late time.Duration) *Upstream {
 	u := newJoiner(now, out)
-	u.finder.end(now)
+	u.state.BecomePlaced(false)
 	u.player.Chunks = 1
 	u.player.Clock.Keep(now, 1)
 	give(u, 0, now.Add(-late))
-	u.parent.replace(dial(u, now, 3))
+	u.parent.Replace(now, dial(u, now, 3))
 	return u
 }
 
@@ -29,12 +31,18 @@ func give(u *Upstream, index chunk.Pos, signed unit.Instant) *chunk.Slice {
 	return s
 }
 
-func dial(u *Upstream, now unit.Instant, name byte) *link {
-	relay := openAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, name}), 7000))
+func dial(u *Upstream, now unit.Instant, name byte) *parent.Link {
+	relay := search.OpenAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, name}), 7000))
 	relay.ID.Name = identity.Name(name)
-	l := &link{Conn: u.node.Conns.Dial(now, relay), feed: &feed{head: u.node.Store.Head(), heartbeat: &wire.Heartbeat{Path: []identity.Tag{relay.ID.Tag()}}}}
-	l.Role = l
+	l := parent.Dial(now, &u.node.Conns, relay)
+	l.Feed = &parent.Feed{Head: u.node.Store.Head(), Heartbeat: &wire.Heartbeat{Path: []identity.Tag{relay.ID.Tag()}}}
 	return l
+}
+
+// inNeed makes u an orphan that will soon lose chunks.
+func inNeed(u *Upstream, now unit.Instant) {
+	u.state.BecomeOrphaned(now)
+	u.state.BecomeInNeed()
 }
 
 // The old parent brings each slice first. In the small picture, most of each second then passes with no slice at all.
@@ -42,10 +50,11 @@ func TestAViewerThatMustMoveTakesACandidateThatKeepsUp(t *testing.T) {
 	now := unit.Instant(time.Hour)
 	u := newWatcher(now, new(sent), time.Second)
 	candidate := dial(u, now, 4)
-	u.finder.begin(now, wire.Need)
-	u.finder.urgent, u.finder.attempts = true, []attempt{{link: candidate, requests: 1, granted: now}}
-	u.finder.judgeTrial(now, candidate, u.node.Store.Tip(), false)
-	if u.parent.link != candidate {
+	inNeed(u, now)
+	u.state.Press(now)
+	u.finder.Attempts = []search.Attempt{{Link: candidate, Requests: 1, Granted: now}}
+	u.finder.JudgeTrial(now, candidate, u.node.Store.Tip(), false)
+	if u.parent.Link != candidate {
 		t.Error("it draws the stream from both")
 	}
 }
@@ -54,15 +63,15 @@ func TestAViewerThatMustMoveTakesACandidateThatKeepsUp(t *testing.T) {
 func TestALineOnWhichNothingIsSentIsNotFull(t *testing.T) {
 	now := unit.Instant(time.Hour)
 	u := newWatcher(now, new(sent), 0)
-	u.shortfall.choked, u.shortfall.arrivedAt = tuning.DownlinkInterval, now
-	if !u.indoors.Reception(now).Choked {
+	u.line.Shortfall.Choked, u.line.Shortfall.ArrivedAt = tuning.DownlinkInterval, now
+	if !(viewer{u}).Reception(now).Choked {
 		t.Fatal("the line is not full while the stream comes")
 	}
 	now = now.Add(tuning.SqueezedAfter)
-	if r := u.indoors.Reception(now); r.Choked || r.Strained {
+	if r := (viewer{u}).Reception(now); r.Choked || r.Strained {
 		t.Error("the line is still full, though the parent has nothing to send")
 	}
-	if u.parent.link.feed.head++; !u.indoors.Reception(now).Choked {
+	if u.parent.Link.Feed.Head++; !(viewer{u}).Reception(now).Choked {
 		t.Error("the line is not full, though nothing gets through")
 	}
 }
@@ -78,31 +87,16 @@ func TestAViewerHoldsJoinersBackForAsLongAsItLacksAParent(t *testing.T) {
 		var out sent
 		now := unit.Instant(time.Hour)
 		u := newWatcher(now, &out, c.late)
-		u.finder.active = c.searches
+		if c.searches {
+			u.state.BecomeOrphaned(now)
+		}
 		for second := range 2 * tuning.TellLateFor / time.Second {
 			now, out = now.Add(time.Second), nil
 			give(u, chunk.Pos(second+1), now.Add(-c.late))
-			u.lateness.advance(now)
+			u.tellLate(now)
 		}
 		if tells := len(out) > 0 && out[0].Msg.(*wire.Ask).Late; tells != c.want {
 			t.Errorf("%s: telling the origin is %v", name, tells)
-		}
-	}
-}
-
-// An origin whose own line sags makes both pictures late, and its children take their lines for slow.
-func TestARestWaitsForTheSmallPictureOnlyIfTheLineMayHaveMadeItLate(t *testing.T) {
-	now := unit.Instant(time.Hour)
-	u, small := newWatcher(now, new(sent), 9*time.Second), newWatcher(now, new(sent), 4*time.Second)
-	u.twin, u.node.Twin, u.rest.began = small, small.node, now
-	for _, c := range []struct {
-		width  Width
-		choked time.Duration
-		want   bool
-	}{{UnknownWidth, 0, true}, {MayBeWide, time.Second, true}, {MayBeWide, 0, false}} {
-		u.rest.width, small.shortfall.choked = c.width, c.choked
-		if got := u.rest.awaitsSmall(now); got != c.want {
-			t.Errorf("with %+v, waiting is %v", c, got)
 		}
 	}
 }
@@ -114,8 +108,8 @@ func TestAViewerThatMustMoveSaysHowFarItHasGot(t *testing.T) {
 	u := newWatcher(now, &out, time.Second)
 	candidate := dial(u, now, 4)
 	u.down.Init(u.node, u.Source())
-	u.finder.urgent = true
-	u.request(now, candidate, wire.Displaced)
+	u.finder.OnLeave(now, u.parent.Link, &wire.Leave{Search: true})
+	u.finder.Ask(now, candidate)
 	if m := out[len(out)-1].Msg.(*wire.Attach); m.Tip != u.node.Store.Tip().Time {
 		t.Errorf("it asks with %+v", m)
 	}
@@ -125,13 +119,17 @@ func TestAViewerThatMustMoveSaysHowFarItHasGot(t *testing.T) {
 func TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters(t *testing.T) {
 	now := unit.Instant(time.Hour)
 	u := newWatcher(now, new(sent), time.Second)
-	relay := openAt(netip.MustParseAddrPort("203.0.113.4:7000"))
+	relay := search.OpenAt(netip.MustParseAddrPort("203.0.113.4:7000"))
 	relay.ID.Name = 4
-	u.finder.begin(now, wire.Need)
-	u.finder.urgent = true
-	u.finder.consider(relay)
-	if u.monitor.alarm(now, stuck); u.finder.intent != wire.Need || len(u.finder.queue) != 1 {
-		t.Errorf("it asks for %v, and has %d candidates", u.finder.intent, len(u.finder.queue))
+	inNeed(u, now)
+	u.state.Press(now)
+	u.finder.Consider(relay)
+	u.parent.Link.Feed.Head++
+	u.finder.Watch(now)
+	now = now.Add(5 * time.Second)
+	u.parent.Link.HeardAt = now
+	if u.finder.Watch(now); u.parent.Trouble != parent.Stuck || !u.state.InNeed() || len(u.finder.Queue) != 1 {
+		t.Errorf("its parent is %v, it asks for %v, and has %d candidates", u.parent.Trouble, u.state.Intent(), len(u.finder.Queue))
 	}
 }
 
@@ -139,43 +137,44 @@ func TestAViewerThatMustMoveKeepsItsSearchWhenItsParentFalters(t *testing.T) {
 func TestAViewerThatMustMoveDialsSeveralCandidatesAtOnce(t *testing.T) {
 	now := unit.Instant(time.Hour)
 	u := newWatcher(now, new(sent), time.Second)
-	u.finder.begin(now, wire.Displaced)
-	u.finder.urgent, u.node.Position.Audience = true, 1000
-	for name := range byte(maxCandidates) {
-		relay := openAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, 10 + name}), 7000))
+	u.state.BecomeMoving(now, wire.Displaced)
+	u.state.Press(now)
+	u.node.Position.Audience = 1000
+	for name := range byte(search.MaxCandidates) {
+		relay := search.OpenAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, 10 + name}), 7000))
 		relay.ID.Name = identity.Name(10 + name)
-		u.finder.consider(relay)
+		u.finder.Consider(relay)
 	}
-	if u.finder.dialMore(now); len(u.finder.attempts) < 2 {
+	if u.finder.Proceed(now); len(u.finder.Attempts) < 2 {
 		t.Error("it dials one at a time")
 	}
-	u.finder.intent = wire.Need
+	u.state.BecomeInNeed()
 	for range 3 {
 		now = now.Add(tuning.RedialAfter)
-		u.finder.dialMore(now)
+		u.finder.Proceed(now)
 	}
-	if len(u.finder.queue) > 0 {
-		t.Errorf("%d candidates wait behind dials that get no answer", len(u.finder.queue))
+	if len(u.finder.Queue) > 0 {
+		t.Errorf("%d candidates wait behind dials that get no answer", len(u.finder.Queue))
 	}
 }
 
 // While an origin's line sags, all are late, and each request in vain puts the next ones off further.
 func TestRequestsThatWereInVainDoNotKeepAViewerUnderASlowParent(t *testing.T) {
-	for ahead, searches := range map[chunk.Pos]bool{0: false, 2 * farAhead: true} {
+	for ahead, searches := range map[chunk.Pos]bool{0: false, 160: true} {
 		now := unit.Instant(time.Hour)
 		u := newWatcher(now, new(sent), 6*time.Second)
 		u.down.Init(u.node, u.Source())
-		u.monitor.trouble = slow
-		u.parent.link.feed.head += ahead
-		u.finder.begin(now, wire.Need)
-		for range 3 * vainAtOnce {
-			u.finder.askedInVain(now)
+		u.parent.Trouble = parent.Slow
+		u.parent.Link.Feed.Head += ahead
+		inNeed(u, now)
+		for range 12 {
+			u.finder.Answered(now, dial(u, now, 5), &wire.Reply{Answer: wire.Stale})
 		}
-		relay := openAt(netip.MustParseAddrPort("203.0.113.4:7000"))
+		relay := search.OpenAt(netip.MustParseAddrPort("203.0.113.4:7000"))
 		relay.ID.Name = 4
-		u.finder.consider(relay)
-		if u.finder.advance(now); len(u.finder.attempts) > 0 != searches {
-			t.Errorf("with its parent %d slices ahead, it has %d attempts", ahead, len(u.finder.attempts))
+		u.finder.Consider(relay)
+		if u.finder.Advance(now); len(u.finder.Attempts) > 0 != searches {
+			t.Errorf("with its parent %d slices ahead, it has %d attempts", ahead, len(u.finder.Attempts))
 		}
 	}
 }
