@@ -71,6 +71,12 @@ func (c *sourceClock) date(now, latest time.Time, f media.Frame, first bool, res
 	return made, resumes
 }
 
+// goesOn reports whether the first picture of a new connection has its date from the last one's timestamps.
+func (c *sourceClock) goesOn(latest time.Time, dts media.Ticks) bool {
+	late := latest.Sub(c.made.Add((dts - c.dts).Duration()))
+	return !c.made.IsZero() && dts > c.dts && late > -leastHold && late <= maxQueued
+}
+
 // lostInExposure forgives what a slow camera's clock has lost in its last exposure. Nothing was on its way when the encoder began to rest.
 func (c *sourceClock) lostInExposure(now time.Time, rest time.Duration) (lost time.Duration) {
 	if len(c.arrivals) == 0 {

@@ -48,6 +48,7 @@ type input struct {
 	mu      sync.Mutex  // taken before the switcher's
 	cutter  cutter      // makes chunks only to measure them, on air or not
 	clock   sourceClock // dates the pictures
+	undated bool        // the last of them may be older than that says, by the rest of a queue
 	current *session    // its encoder, if any
 	stall   *time.Timer // runs while current is set
 	stallAt time.Time   // when it is due
@@ -136,7 +137,9 @@ func (in *input) detach() {
 	in.current.endSound()
 	in.cutter.close()
 	in.switcher.pause(in, false)
-	in.switcher.fillHoles(in, in.reserve.flush())
+	if _, newest := in.reserve.last(); !newest.After(in.switcher.frontFor(in)) { // otherwise the show may yet need them
+		in.switcher.fillHoles(in, in.reserve.flush())
+	}
 	in.current = nil
 	in.pulse.stop()
 	in.meter.end()

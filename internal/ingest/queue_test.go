@@ -107,6 +107,22 @@ func TestAQueueThatCannotBeAwaitedPassesForNoYoungerThanItIs(t *testing.T) {
 	}
 }
 
+func TestASlowQueueOfAnEncoderThatWasHereBeforeIsInNoDoubt(t *testing.T) {
+	t.Parallel()
+	before, after := filmOf(t, 5, 95), filmOf(t, 40, 100)
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		r.connect("", before, draining(0, 1))
+		time.Sleep(10 * time.Second)
+		r.connect("", after, draining(10, 1.2))
+		for i, m := range r.made() {
+			if off := m.start.Made.Sub(began.Add(time.Duration(i) * time.Second)); off.Abs() > noticeable || m.start.Doubt > noticeable {
+				t.Fatalf("second %d is dated %v too late: %+v", i, off, m.start)
+			}
+		}
+	})
+}
+
 func TestTheFirstPicturesOfAHeadStartPassForNoYoungerThanTheyAre(t *testing.T) {
 	t.Parallel()
 	const ahead = 12
@@ -182,6 +198,7 @@ func TestTheQueuesOfTwoTelescopesCoverTheirOutageOnce(t *testing.T) {
 		"west stands in with its queue":       {film, outage(5, 27, true), outage(5, 17, true)},
 		"east's queue comes after west's cut": {film, outage(5, 27, true), outage(5, 17, false)},
 		"only west has a queue":               {film, outage(5, 18, false), outage(5, 17, true)},
+		"west leaves after its queue":         {short, outage(5, 18, false), outage(5, 17, true)},
 		"east returns as its stand-in stops":  {short, outage(5, 18, true), never},
 	} {
 		synctest.Test(t, func(t *testing.T) {

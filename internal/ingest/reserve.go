@@ -78,7 +78,7 @@ func (r *reserve) trim(front time.Time) (passed []gop) {
 	defer r.mu.Unlock()
 	for len(r.gops) > 0 {
 		isFull := r.count > maxKeptShots || r.size > aheadBytes
-		if !isFull && (len(r.gops) == 1 || !r.gops[0][0].isBefore(front) && r.gops[0].end().After(front)) {
+		if !isFull && (len(r.gops) == 1 || !r.gops[0][0].isBefore(front) && r.gops[1][0].made.After(front) && r.gops[0].end().After(front)) {
 			break
 		}
 		for _, s := range r.gops[0] {

@@ -271,6 +271,10 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	if !s.queued.latest.IsZero() {
 		came, latest = s.bytes.came.at, s.queued.latest
 	}
+	if in.current != s && s.queue.wasRunning && !in.undated && in.clock.goesOn(latest, own.DTS) {
+		s.queue.settled, s.queued.doubt = true, 0 // its last connection dates all of its queue
+	}
+	in.undated = s.queued.doubt > 0
 	made, resumes := in.clock.date(came, latest, own, in.current != s, s.takeRest())
 	delay := in.clock.delay(came, resumes)
 	if s.queued.behind > 0 && delay == slicer.Unexplained {

@@ -168,6 +168,11 @@ func (sw *switcher) write(s shot) {
 	sw.lost.Add(int64(s.lost))
 	if covered := sw.covered.Load(); covered != nil && s.delay != slicer.AtSource && s.made.Sub(*covered) > leastHole-stallAfter {
 		sw.holes.add(hole{sw.lastMade, s.made, s.lost > 0})
+		for _, in := range *sw.inputs.Load() {
+			if !in.sending.Load() { // any other offers its own with its next picture
+				sw.fillHoles(in, in.reserve.flush())
+			}
+		}
 	}
 	sw.lastMade = s.made
 	sw.covered.Store(new(s.made.Add(max(stallAfter, s.usualDelay))))
