@@ -117,6 +117,7 @@ func (p *playFlags) finish(r *report.Report) error {
 	if p.worst {
 		r.WriteWorst(out)
 	}
+	r.WriteUpload(out)
 	r.WriteSummary(out)
 	if err := errors.Join(writeFile(p.report, r.WriteJSON), writeFile(p.html, r.WriteHTML)); err != nil {
 		return err

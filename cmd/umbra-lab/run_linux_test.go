@@ -47,7 +47,7 @@ func TestRealProcesses(t *testing.T) {
 	var runs sync.WaitGroup
 	for name, test := range map[string]func(*testing.T){
 		"smoke": lab.smoke, "refusals": lab.refusals, "killed": lab.killed,
-		"every act": lab.everyAct, "household": lab.household, "machines": lab.machines, "hand-over": lab.handOver,
+		"every act": lab.everyAct, "household": lab.household, "machines": lab.machines, "hand-over": lab.handOver, "hidden": lab.hidden,
 	} {
 		runs.Go(func() { t.Run(name, test) })
 	}
@@ -135,6 +135,12 @@ func (lab labBinary) everyAct(t *testing.T) {
 
 // handOver is judged by the limits in its scenario.
 func (lab labBinary) handOver(t *testing.T) { lab.play(t, "testdata/hand-over.toml") }
+
+// hidden is judged likewise.
+func (lab labBinary) hidden(t *testing.T) {
+	needCores(t)
+	lab.play(t, "testdata/hidden.toml")
+}
 
 func (lab labBinary) household(t *testing.T) {
 	needCores(t)

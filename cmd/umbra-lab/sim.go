@@ -45,7 +45,7 @@ func newSimCommand() *cobra.Command {
 type simFlags struct {
 	*playFlags
 	treeFlags
-	counters                bool
+	counters, upload        bool
 	trace                   int
 	traceFrom, traceTo      float64
 	cpuProfile, heapProfile string
@@ -59,6 +59,7 @@ func addSimFlags(cmd *cobra.Command) *simFlags {
 	f.StringSliceVar(&s.machines, "machines", nil, "deal the hosts to machines at these `SITES`, one name for each; the origin is on the first")
 	f.StringSliceVar(&s.siteRTT, "site-rtt", nil, siteRTTHelp)
 	f.BoolVar(&s.counters, "counters", false, "print the sums of the nodes' counters, what their bytes were for, and the simulator's work")
+	f.BoolVar(&s.upload, "upload", false, "print where all the upload goes, from measure_from_s on")
 	f.IntVar(&s.trace, "trace", 0, "print all that this `process` sends, receives and plays (0 is the origin)")
 	f.Float64Var(&s.traceFrom, "trace-from", 0, "start the trace at this `second`")
 	f.Float64Var(&s.traceTo, "trace-to", 0, "end the trace at this `second` (default the run's end)")
@@ -104,7 +105,7 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 		defer pprof.StopCPUProfile()
 	}
 	sim.PrepareHeap(baseHeap + heapPerViewer*s.Viewers())
-	options.OwnsHeap = true
+	options.OwnsHeap, options.AccountForUpload = true, f.upload
 	began := time.Now()
 	told := began
 	var heapErr error

@@ -48,7 +48,9 @@ func TestSimulatorCommands(t *testing.T) {
 	if r := read("r.json"); r.Seed != 7 || r.ViewersTried != 20 || r.Violations == nil || !strings.Contains(string(page), "no violation") {
 		t.Errorf("seed %d, %d viewers, violations %v, and a page of %d bytes", r.Seed, r.ViewersTried, r.Violations, len(page))
 	}
-	run(0, "Silence:300ms", "sim", smoke, "--tune", "silence=300ms")
+	if out := run(0, "Silence:300ms", "sim", smoke, "--tune", "silence=300ms", "--upload"); !strings.Contains(out, "free slots, ") {
+		t.Errorf("no account of the upload in:\n%s", out)
+	}
 	run(0, "scope-1 failed", "sim", chaos, "--scale", "0.02") // one keeper is too few
 	run(exitViolation, "process-exited", "sim", smoke, "--tune", "SliceFragments=0")
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	_ "embed"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -21,11 +22,13 @@ const keptRecords = 64
 var script string
 
 // Observer serves a site to one browser, with a script added that reports back. It serves what that reports
-// at /status and, to one reader, at /played. The status also has the key "page", with its label and the frames decoded.
+// at /status and, to one reader, at /played. The status also has the key "page", with its label, the frames decoded,
+// whether it is hidden, and the type of its connection.
 type Observer struct {
 	http.ServeMux
 	records chan record
 	status  atomic.Pointer[json.RawMessage]
+	hidden  chan struct{} // closed when the page is to be hidden
 }
 
 type record struct {
@@ -35,7 +38,7 @@ type record struct {
 
 // NewObserver returns one for a site.
 func NewObserver(files site.Files) *Observer {
-	o := &Observer{records: make(chan record, keptRecords)}
+	o := &Observer{records: make(chan record, keptRecords), hidden: make(chan struct{})}
 	o.status.Store(new(json.RawMessage(`{"state":"joining"}`)))
 	o.Handle("/", files.WithScript(script))
 	o.Handle("/observe", websocket.Handler(o.observe))
@@ -44,8 +47,18 @@ func NewObserver(files site.Files) *Observer {
 	return o
 }
 
+// Hide tells the page that it is no longer in view, as soon as it has loaded. It may be called once.
+func (o *Observer) Hide() { close(o.hidden) }
+
 // observe reads what the script sends: the records of /played, and between them lines that hold a status.
 func (o *Observer) observe(page *websocket.Conn) {
+	go func() {
+		select {
+		case <-o.hidden:
+			io.WriteString(page, "hide") // if this fails, the page has gone
+		case <-page.Request().Context().Done():
+		}
+	}()
 	for in := bufio.NewReader(page); ; {
 		text, err := in.ReadBytes('\n')
 		var line struct {
@@ -86,6 +99,15 @@ func (o *Observer) servePlayed(w http.ResponseWriter, r *http.Request) {
 
 func (o *Observer) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	w.Write(*o.status.Load())
+}
+
+// OnConnection returns a script for site.Files.WithScript, with which the browser names a type of connection, such as "wifi".
+// With an empty one it says nothing of its connection, like Safari.
+func OnConnection(kind string) string {
+	if kind == "" {
+		return "delete Navigator.prototype.connection"
+	}
+	return fmt.Sprintf(`Object.defineProperty(navigator.connection, "type", { value: %q })`, kind)
 }
 
 // Scripts for site.Files.WithScript, which take something away from the browser.

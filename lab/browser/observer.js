@@ -7,6 +7,12 @@ const opened = new Promise((done) => socket.addEventListener("open", done));
 const send = (data) => opened.then(() => socket.send(data));
 const sendLine = (/** @type {object} */ line) => send(`${JSON.stringify(line)}\n`);
 
+// The observer's only message is that the screen has been locked.
+socket.addEventListener("message", () => {
+  Object.defineProperties(document, { hidden: { value: true }, visibilityState: { value: "hidden" } });
+  document.dispatchEvent(new Event("visibilitychange", { bubbles: true }));
+});
+
 for (const name of ["umbra-played", "umbra-played-small"]) {
   addEventListener(name, (event) => {
     const { bytes, ...line } = /** @type {CustomEvent<Played>} */ (event).detail;
@@ -17,6 +23,6 @@ for (const name of ["umbra-played", "umbra-played-small"]) {
 
 addEventListener("umbra-status", (event) => {
   const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
-  const page = { label: document.getElementById("state")?.textContent, building: document.getElementById("building")?.textContent, frames: video.getVideoPlaybackQuality().totalVideoFrames };
+  const page = { label: document.getElementById("state")?.textContent, building: document.getElementById("building")?.textContent, frames: video.getVideoPlaybackQuality().totalVideoFrames, hidden: document.hidden, connection: navigator.connection?.type };
   sendLine({ status: { .../** @type {CustomEvent<Status>} */ (event).detail, page } });
 });

@@ -1,6 +1,11 @@
 package check
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"umbra/lab/scenario"
+)
 
 // In a scenario with a backup origin, it has the next host and peer after the first origin's.
 const (
@@ -44,6 +49,19 @@ func (o origins) outOfReach(host HostID, down []spans) spans {
 	return o.forAll(func(origin PeerID) spans { return union(down[origin], o.run.noPath(host, HostID(origin))) })
 }
 
+// outages is the part of outOfReach in which the trouble lay with the origins: each was down, muted or cut off.
+func (o origins) outages(host HostID, down []spans) spans {
+	return o.forAll(func(origin PeerID) spans {
+		out := union(down[origin], o.run.hosts[origin].muted)
+		for _, p := range o.run.partitions {
+			if p.holds(HostID(origin)) && !p.holds(host) {
+				out = union(out, spans{p.span})
+			}
+		}
+		return out
+	})
+}
+
 // downtimes returns when each origin was down or frozen. Its first start is no fault.
 func (o origins) downtimes() (down []spans) {
 	for _, origin := range o.peers {
@@ -79,6 +97,19 @@ func (o origins) takeovers() (count int) {
 			if p.readings[i-1].figure == StandingBy && p.readings[i].figure != StandingBy {
 				count++
 			}
+		}
+	}
+	return count
+}
+
+// strangers counts the peers that learnt a hidden origin's address, but for relays and those on an origin's own computer.
+func (o origins) strangers() (count int) {
+	for _, lives := range o.run.peers {
+		if slices.ContainsFunc(lives, func(id ProcID) bool {
+			p := o.run.procs[id]
+			return p.knowsHiddenOrigin && int(p.host) >= len(o.peers) && o.run.hosts[p.host].Kind != scenario.Relay
+		}) {
+			count++
 		}
 	}
 	return count

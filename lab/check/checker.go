@@ -133,9 +133,14 @@ func (c *Checker) tickOf(t time.Duration) int {
 // countSpans adds one to changes for the length of each span.
 func (c *Checker) countSpans(changes []int, all spans) {
 	for _, s := range all {
-		changes[c.tickOf(s.from)]++
-		changes[c.tickOf(s.to)]--
+		c.addFor(changes, s, 1)
 	}
+}
+
+// addFor adds n to changes for the length of a span.
+func (c *Checker) addFor(changes []int, s span, n int) {
+	changes[c.tickOf(s.from)] += n
+	changes[c.tickOf(s.to)] -= n
 }
 
 // measured reports whether figures count at a time.

@@ -30,7 +30,7 @@ func (lv live) reportChunks(r *report.Report, t *tally) {
 	for i := range t.seconds {
 		s, row := &t.seconds[i], &r.Timeline[i]
 		row.AtS, row.Owed, row.Lost, row.Dark = i, s.owed, s.lost, s.dark
-		row.LagP50, row.LagP99 = binQuantile(s.lags[:], lagBin, 0.5), binQuantile(s.lags[:], lagBin, 0.99)
+		row.LagP50, row.LagP99 = s.lags.quantile(0.5), s.lags.quantile(0.99)
 	}
 	rows := slices.DeleteFunc(slices.Clone(r.Timeline), func(s report.Second) bool { return !lv.run.measured(Due(s.AtS)) || s.Owed == 0 })
 	for i, row := range rows {
@@ -49,7 +49,7 @@ func (lv live) reportChunks(r *report.Report, t *tally) {
 	}
 	r.LostShare, r.LostAdmitted, r.LostOutside = ratio(r.Lost, r.Owed), t.lostAdmitted, t.lostOutside
 	r.LostAdmittedShare = ratio(r.LostAdmitted, r.Owed)
-	r.DarkShare = ratio(r.Dark, r.Owed)
+	r.DarkShare, r.DarkAdmittedShare, r.DarkExcusedShare = ratio(r.Dark, r.Owed), ratio(t.darkAdmitted, r.Owed), ratio(t.darkExcused, t.excused)
 	r.Wide.Owed, r.Wide.Lost, r.Wide.LostAdmitted = t.wide.Owed, t.wide.Lost, t.wide.LostAdmitted
 	r.Wide.LostShare, r.Wide.LostAdmittedShare = ratio(t.wide.Lost, t.wide.Owed), ratio(t.wide.LostAdmitted, t.wide.Owed)
 	r.CleanShare = 1 - ratio(len(t.losses), t.owedViewers)
@@ -112,40 +112,6 @@ func (lv live) reportJoins(r *report.Report, viewers []viewer) {
 
 func waitOf(seconds []float64) report.Wait {
 	return report.Wait{P50: Quantile(seconds, 0.5), P99: Quantile(seconds, 0.99), Max: Quantile(seconds, 1)}
-}
-
-func (lv live) reportRecovery(r *report.Report, viewers []viewer) {
-	rec := &r.Recovery
-	for _, f := range lv.run.faults {
-		rec.LastFaultS = max(rec.LastFaultS, f.AtS)
-	}
-	waiting := 0
-	for _, v := range viewers {
-		if !v.wide && v.small != nil { // its line can carry only the small picture
-			v.process = v.inEitherPicture()
-		}
-		if behind := v.behindBy(liveLimit).minus(v.suspended); len(behind) > 0 {
-			back := behind[len(behind)-1].to
-			if took := back.Seconds() - rec.LastFaultS; took > rec.BackWithinS {
-				rec.BackWithinS, rec.Slowest = took, int(v.id)
-			}
-			if back == lv.run.end {
-				rec.BehindAtEnd++
-			}
-		}
-		slow := min(v.firstPlay, v.alive.to)-v.alive.from > liveLimit
-		switch {
-		case v.firstPlay != forever:
-			rec.LastFirstPlayS = max(rec.LastFirstPlayS, v.firstPlay.Seconds())
-			if slow && v.firstPlay.Seconds() > rec.LastSlowJoinS {
-				rec.LastSlowJoinS, rec.SlowestJoiner = v.firstPlay.Seconds(), int(v.id)
-			}
-		case slow && v.life.to == forever && !v.suspended.overlaps(span{lv.run.end - liveLimit, lv.run.end}):
-			rec.WaitingAtEnd++
-			waiting = int(v.id)
-		}
-	}
-	rec.SlowestJoiner = cmp.Or(waiting, rec.SlowestJoiner)
 }
 
 func (lv live) reportTraffic(r *report.Report, traffic []Traffic) {

@@ -12,15 +12,16 @@ import (
 type Kind uint8
 
 const (
-	SawState     Kind = iota // a state record of /played: State
-	SawGap                   // a gap record: Seq to To, both included
-	SawChunk                 // a whole chunk, At its last byte: Seq, Size and Index
-	SawParent                // /status named Parent, or NoProc; repeats are free
-	SawRefusals              // the process's own count of refusals so far: Size
-	SawExit                  // the process ended by itself; State says how
-	SawViolation             // the process broke a Rule of package invariant; State says how
-	SawRoom                  // from now on the process has Size free slots
-	SawEviction              // it sent a Child away for an orphan
+	SawState        Kind = iota // a state record of /played: State
+	SawGap                      // a gap record: Seq to To, both included
+	SawChunk                    // a whole chunk, At its last byte: Seq, Size and Index
+	SawParent                   // /status named Parent, or NoProc; repeats are free
+	SawRefusals                 // the process's own count of refusals so far: Size
+	SawExit                     // the process ended by itself; State says how
+	SawViolation                // the process broke a Rule of package invariant; State says how
+	SawRoom                     // from now on the process has Size free slots
+	SawEviction                 // it sent a Child away for an orphan
+	SawHiddenOrigin             // it was told a hidden origin's address, or showed that it knows it
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -58,12 +59,13 @@ const maxPerProcess = 4
 
 // record is what was seen of one process.
 type record struct {
-	track           // of the full picture
-	small    *track // nil if nothing was seen of it
-	screen   screen
-	readings []reading // of an origin's figures
-	refusals int
-	played   int64 // bytes, from measure_from_s
+	track                    // of the full picture
+	small             *track // nil if nothing was seen of it
+	screen            screen
+	readings          []reading // of an origin's figures
+	refusals          int
+	played            int64 // bytes, from measure_from_s
+	knowsHiddenOrigin bool
 }
 
 // track is what was seen of one picture at one process.
@@ -165,6 +167,8 @@ func (c *Checker) Observe(o Observation) {
 		t.roomy = t.roomy.set(o.At, o.Size > 0)
 	case SawEviction:
 		t.evictions = append(t.evictions, eviction{o.At, o.Child})
+	case SawHiddenOrigin:
+		p.knowsHiddenOrigin = true
 	case SawExit:
 		p.violate(SelfExit, o.At, "%s", o.State)
 	}

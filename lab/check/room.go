@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -50,7 +51,7 @@ func (r reach) feeds(child reach) bool {
 type group struct {
 	reach
 	running, playing []int // its viewers and relays, each of which takes a slot
-	safe, tight      []int // the slots that it brings
+	safe, tight      []int // the slots that it brings; tight ones are in the upload that the small picture leaves
 	feeders          uint  // the groups that can feed it, as bits
 }
 
@@ -67,8 +68,9 @@ func (c *Checker) newRoom(viewers []viewer) *room {
 	for _, p := range c.procs {
 		r.onLine[c.lineOf(p.id)] = append(r.onLine[c.lineOf(p.id)], p.id)
 	}
+	small := c.smallFeeds()
 	for line := range r.onLine {
-		r.addSlots(HostID(line))
+		r.addSlots(HostID(line), small[HostID(line)])
 	}
 	for _, v := range viewers {
 		g := r.groups[r.groupOf(v.host)]
@@ -97,7 +99,7 @@ func (r *room) groupOf(id HostID) int {
 }
 
 // addSlots counts a line's slots once, for as long as an honest process that can relay runs on it.
-func (r *room) addSlots(line HostID) {
+func (r *room) addSlots(line HostID, small []feedChange) {
 	h := &r.hosts[line]
 	if len(r.onLine[line]) == 0 || h.Kind == scenario.Phone {
 		return
@@ -108,23 +110,57 @@ func (r *room) addSlots(line HostID) {
 		useful = union(useful, spans{p.life}.minus(p.paused).minus(p.dishonest))
 	}
 	g := r.groups[r.groupOf(line)]
-	from := -forever
-	for _, rate := range append(slices.Clip(h.rates), rateChange{forever, h.uploadMbps}) {
-		safe := int(rate.mbps / safeSlotMbps)
+	stream, feeds := r.scenario.Stream, 0
+	for from, rates := -forever, append(slices.Clip(h.rates), rateChange{forever, h.uploadMbps}); len(rates) > 0; {
+		mbps, until := rates[0].mbps, rates[0].until
+		safe := int(mbps / safeSlotMbps)
 		if h.NAT == netmodel.SymmetricNAT {
 			safe = 0 // too few viewers can reach it to rely on
 		}
-		tight := int(rate.mbps / (tightSlot * r.scenario.Stream.Mbps))
+		tight := int(max(0, mbps-float64(feeds)*tightSlot*stream.SmallMbps) / (tightSlot * stream.Mbps))
 		if h.Kind.InBrowser() {
 			safe, tight = min(safe, tuning.BrowserSlots), min(tight, tuning.BrowserSlots)
 		}
-		for _, s := range useful.minus(spans{{-forever, from}, {rate.until, forever}}) {
-			begins, ends := r.tickOf(s.from), r.tickOf(s.to)
-			g.safe[begins], g.safe[ends] = g.safe[begins]+safe, g.safe[ends]-safe
-			g.tight[begins], g.tight[ends] = g.tight[begins]+tight, g.tight[ends]-tight
+		if len(small) > 0 && small[0].at < until {
+			until, feeds, small = small[0].at, feeds+small[0].by, small[1:]
+		} else {
+			rates = rates[1:]
 		}
-		from = rate.until
+		for _, s := range useful.minus(spans{{-forever, from}, {until, forever}}) {
+			r.addFor(g.safe, s, safe)
+			r.addFor(g.tight, s, tight)
+		}
+		from = until
 	}
+}
+
+// A feedChange is a child that a line has gained or lost.
+type feedChange struct {
+	at time.Duration
+	by int
+}
+
+// smallFeeds lists, for each line and in order, the changes in the number of small pictures that its uplink carried.
+func (c *Checker) smallFeeds() map[HostID][]feedChange {
+	feeds := map[HostID][]feedChange{}
+	for _, p := range c.procs {
+		if p.small == nil {
+			continue
+		}
+		next := p.life.to
+		for _, change := range slices.Backward(p.small.parents) {
+			if change.parent != NoProc {
+				if line, until := c.lineOf(change.parent), min(next, c.procs[change.parent].life.to); line != c.lineOf(p.id) && change.at < until {
+					feeds[line] = append(feeds[line], feedChange{change.at, +1}, feedChange{until, -1})
+				}
+			}
+			next = min(next, change.at)
+		}
+	}
+	for _, changes := range feeds {
+		slices.SortFunc(changes, func(a, b feedChange) int { return cmp.Compare(a.at, b.at) })
+	}
+	return feeds
 }
 
 // A counter picks one of a group's counts.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"umbra/internal/stream/chunk"
 	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
@@ -110,6 +111,32 @@ func TestRoomUsed(t *testing.T) {
 			t.Errorf("%s: got %.3f, want %.3f", test.name, got, test.want)
 		}
 	}
+}
+
+// The origin's 10 Mbps feed 11 children of 0.868 Mbps, and leave 0.452. A small picture takes 0.217.
+func TestUploadThatCarriesTheSmallPictureIsNotIdle(t *testing.T) {
+	for small, want := range map[int]float64{0: 8.0 / 11, 2: 8.0 / 11, 3: 8.0 / 10, 14: 1} {
+		r := newRun()
+		r.scenario.Stream.SmallMbps = 0.2
+		for i := range 30 {
+			r.viewerOn(Connection{}, 0.5, i < 8)
+			if id := ProcID(i + 1); i >= 30-small {
+				r.Observe(Observation{Kind: SawParent, Picture: chunk.Small, Proc: id, Parent: 0})
+			} else if i < 8 { // it has given its small picture up
+				r.Observe(Observation{Kind: SawParent, Picture: chunk.Small, Proc: id, Parent: 0})
+				r.Observe(Observation{Kind: SawParent, Picture: chunk.Small, Proc: id, At: at(1), Parent: NoProc})
+			}
+		}
+		if got := r.finish().RoomUsed; math.Abs(got-want) > 1e-9 {
+			t.Errorf("beside %d small pictures: got %.3f, want %.3f", small, got, want)
+		}
+	}
+}
+
+func TestAPeerThatLeavesAtOnceTakesNoSlotsWithIt(t *testing.T) {
+	r := newRun()
+	r.Stop(at(5.08), r.start(5.02, 10))
+	equal(t, "the safe slots", r.finish().Timeline[10].SafeSlots, 4)
 }
 
 func TestARelayIsNoViewer(t *testing.T) {

@@ -39,6 +39,11 @@ func (p *process) firstPicture() time.Duration {
 	return min(p.firstPlay, p.small.firstPlay)
 }
 
+// startedBy reports whether the process played this second or an earlier one, in either picture.
+func (p *process) startedBy(index int) bool {
+	return len(p.lags) > 0 && p.firstIndex <= index || p.small != nil && len(p.small.lags) > 0 && p.small.firstIndex <= index
+}
+
 // dark reports whether a second was played in time in neither picture.
 func (p *process) dark(index int) bool {
 	return !p.playedInTime(index) && (p.small == nil || !p.small.playedInTime(index))

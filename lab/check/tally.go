@@ -13,15 +13,17 @@ import (
 // tally sums over some viewers. Tallies merge to the same result however the
 // viewers were split among them.
 type tally struct {
-	seconds          []chunkTally
-	lags             []int64 // by ms
-	running, playing []int   // change at each tick
-	owedViewers      int
-	lostAdmitted     int64
-	lostOutside      int64
-	wide             report.Wide // its counts of chunks
-	losses           []report.Loss
-	lates            []report.Late
+	seconds              []chunkTally
+	lags                 []int64 // by ms
+	running, playing     []int   // change at each tick
+	owedViewers          int
+	lostAdmitted         int64
+	lostOutside          int64
+	darkAdmitted         int64
+	excused, darkExcused int64       // by an origin's outage
+	wide                 report.Wide // its counts of chunks
+	losses               []report.Loss
+	lates                []report.Late
 }
 
 // lagBin is the resolution of the lag in the timeline.
@@ -30,8 +32,16 @@ const lagBin = 20 * time.Millisecond
 // chunkTally is the fate of one of the source's chunks.
 type chunkTally struct {
 	owed, lost, dark int64
-	lags             [liveLimit/lagBin + 1]int32
+	lags             lagCounts
 }
+
+// lagCounts is a histogram of lags. Its last bin has no upper end.
+type lagCounts [liveLimit/lagBin + 1]int32
+
+func (c *lagCounts) add(lag time.Duration) { c[(min(lag, liveLimit)+lagBin/2)/lagBin]++ }
+
+// quantile is in seconds, and 0 if there are no lags.
+func (c *lagCounts) quantile(q float64) float64 { return binQuantile(c[:], lagBin, q) }
 
 func (t *chunkTally) count(lag time.Duration, lost, dark bool) {
 	t.owed++
@@ -42,7 +52,7 @@ func (t *chunkTally) count(lag time.Duration, lost, dark bool) {
 		t.dark++
 	}
 	if lag > 0 {
-		t.lags[(min(lag, liveLimit)+lagBin/2)/lagBin]++
+		t.lags.add(lag)
 	}
 }
 
@@ -69,6 +79,7 @@ func (lv live) judgeViewers(viewers []viewer) *tally {
 				v.judgeTold()
 				v.judgeSmallReports()
 				v.countChunks(t, lv.run.scenario.MeasureFrom.D())
+				lv.countExcused(t, v)
 				lv.run.countSpans(t.running, spans{v.life})
 				lv.run.countSpans(t.playing, v.playing(behind))
 			}
@@ -95,6 +106,9 @@ func (t *tally) merge(other *tally) {
 	t.owedViewers += other.owedViewers
 	t.lostAdmitted += other.lostAdmitted
 	t.lostOutside += other.lostOutside
+	t.darkAdmitted += other.darkAdmitted
+	t.excused += other.excused
+	t.darkExcused += other.darkExcused
 	t.wide.Owed += other.wide.Owed
 	t.wide.Lost += other.wide.Lost
 	t.wide.LostAdmitted += other.wide.LostAdmitted

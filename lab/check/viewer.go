@@ -10,7 +10,8 @@ import (
 // viewer is one process's record, with the sets of times that the rules name.
 type viewer struct {
 	*process
-	alive      span // within the run
+	alive      span    // within the run
+	down       []spans // when each origin was
 	originDown spans
 	suspended  spans // that, or no path led to the origin, or the viewer was frozen or dishonest
 	wide       bool  // its line can download the stream for all who are on it
@@ -23,7 +24,7 @@ func (c *Checker) viewer(p *process, down []spans) viewer {
 	if len(down) > 1 {
 		originDown = c.origins.outOfReach(p.host, down)
 	}
-	v := viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest), false, c.mayBeEnded(p.host, down)}
+	v := viewer{p, span{p.life.from, min(p.life.to, c.end)}, down, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest), false, c.mayBeEnded(p.host, down)}
 	v.suspended = union(v.suspended, v.ended)
 	return v
 }
@@ -132,6 +133,9 @@ func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 				loss.FirstS = index
 			}
 			loss.LastS = index
+			if v.dark(index) && v.startedBy(index-1) {
+				t.darkAdmitted++
+			}
 			if Due(index) >= v.admitted {
 				lostAdmitted++
 				if !v.shaken.overlaps(span{Due(index), Due(index) + 1}) {

@@ -75,7 +75,10 @@ func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
 	}
 	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), Quality: d.drawCrowdQuality(c, rng)}
 	h.Kind, h.Family, h.NoUDP, h.NoHairpin = c.Kind, families[c.Family], !*c.UDP, c.NoHairpin
-	h.LAN = lans[c.LAN]
+	h.LAN, h.WiFi = lans[c.LAN], c.WiFi
+	if c.Kind == scenario.Relay {
+		h.Role = netmodel.Server
+	}
 	if hidden, symmetric := rng.Float64() < c.Unreachable, rng.Float64() < c.Symmetric; hidden && symmetric {
 		h.NAT = netmodel.SymmetricNAT
 	} else if hidden {
@@ -112,22 +115,29 @@ func (d *Director) churnOne(c *scenario.Churn, rng *rand.Rand) {
 	for c.Pick == scenario.YoungFirst && rng.Float64()*float64(d.now-p.started+youngFirstAge) > float64(youngFirstAge) {
 		p = d.churning[rng.IntN(len(d.churning))]
 	}
-	switch x := rng.Float64() * (c.Exits.Quit + c.Exits.Kill + c.Exits.Vanish); {
+	switch x := rng.Float64() * c.Exits.Sum(); {
 	case x < c.Exits.Quit:
 		d.stop(p, scenario.Quit)
 	case x < c.Exits.Quit+c.Exits.Kill:
 		d.stop(p, scenario.Kill)
-	default:
+	case x < c.Exits.Quit+c.Exits.Kill+c.Exits.Vanish || c.Exits.Lock == 0:
 		d.stop(p, scenario.Vanish)
+	default:
+		d.lock(p, rng)
 	}
-	if c.Replace {
+	d.replace(p, rng)
+}
+
+// replace starts a new peer of a leaver's crowd, if the scenario's churn does that.
+func (d *Director) replace(p *peer, rng *rand.Rand) {
+	if c := d.scenario.Churn; c != nil && c.Replace {
 		d.start(d.addPeer(d.addReplacement(p.crowd, rng), p.crowd), false)
 	}
 }
 
 // updateChurning lists or unlists a peer whose state has changed.
 func (d *Director) updateChurning(p *peer) {
-	switch churns := p.running && !p.paused && p.crowd != nil && *p.crowd.Churns; {
+	switch churns := p.running && !p.paused && !p.locked && p.crowd != nil && *p.crowd.Churns; {
 	case churns && p.churnIndex < 0:
 		p.churnIndex = len(d.churning)
 		d.churning = append(d.churning, p)

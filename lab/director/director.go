@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"umbra/lab/check"
@@ -35,6 +36,7 @@ type Director struct {
 
 	namedHosts   []func() // each adds a host that the link names, and so must exist before anyone comes
 	replacements map[*scenario.Crowd]*replacements
+	locks        map[*scenario.Crowd]*rand.Rand // the draws of each crowd that has a lock_per_min
 }
 
 // cutOff is a partition of a whole site or machine, which holds for the hosts
@@ -59,6 +61,7 @@ type peer struct {
 	crowd           *scenario.Crowd
 	started         time.Duration
 	running, paused bool
+	locked          bool // it is about to be frozen
 	fills           int
 	starves         int
 	pledges         []int64 // of the retire and pledge faults that stand, oldest first
@@ -69,6 +72,9 @@ type peer struct {
 // New plans a run. It fails, naming each feature, if the world cannot play it.
 func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 	var refusals []error
+	if keys := s.KeysOfThePast(); len(keys) > 0 {
+		refusals = append(refusals, fmt.Errorf("cannot play %s: neither the lab nor the simulator has viewers that watch the past, so nothing could be measured", strings.Join(keys, " or ")))
+	}
 	for _, feature := range features(s) {
 		if err := w.Refuses(feature); err != nil {
 			refusals = append(refusals, fmt.Errorf("cannot play %q: %w", feature, err))
@@ -77,8 +83,12 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 	if err := errors.Join(refusals...); err != nil {
 		return nil, err
 	}
-	d := &Director{scenario: s, world: w, checker: c, replacements: map[*scenario.Crowd]*replacements{}}
+	d := &Director{scenario: s, world: w, checker: c, replacements: map[*scenario.Crowd]*replacements{}, locks: map[*scenario.Crowd]*rand.Rand{}}
+	d.noteIdleKeys()
 	for i := range s.Crowds {
+		if s.Crowds[i].LockPerMin > 0 {
+			d.locks[&s.Crowds[i]] = draws(s, drawLock, i)
+		}
 		d.planCrowd(&s.Crowds[i], draws(s, drawCrowd, i))
 	}
 	if s.Churn != nil {
@@ -98,6 +108,16 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 		d.planFetch(s.Fetches[i], draws(s, drawFetch, i))
 	}
 	return d, nil
+}
+
+// noteIdleKeys says in the report which of the scenario's keys umbra has no use for.
+func (d *Director) noteIdleKeys() {
+	if slices.ContainsFunc(d.scenario.Crowds, func(c scenario.Crowd) bool { return c.Agrees > 0 }) {
+		d.checker.Note("agrees had no effect: the page asks nobody to help")
+	}
+	if d.scenario.Origin.Expects != nil {
+		d.checker.Note("expects had no effect: an origin cannot be told what audience to expect")
+	}
 }
 
 func features(s *scenario.Scenario) []string {
@@ -133,6 +153,8 @@ func features(s *scenario.Scenario) []string {
 // OriginLead is how long before the first chunk the origin counts as started.
 const OriginLead = 2 * time.Second
 
+var originRoles = map[bool]netmodel.Role{false: netmodel.Public, true: netmodel.Hidden}
+
 // StartOrigin adds each origin's host and starts it, and adds the hosts that the link names. It comes before any Step.
 func (d *Director) StartOrigin() {
 	d.now = -OriginLead
@@ -142,10 +164,12 @@ func (d *Director) StartOrigin() {
 	if d.scenario.HasIPv6() {
 		spec.Family = netmodel.Dual
 	}
+	spec.Role = originRoles[d.scenario.Origin.Hidden]
 	h := d.addHost(spec)
 	origins := []*peer{d.addPeer(h, nil)}
 	if backup := d.scenario.Backup; backup != nil {
 		spec.UploadMbps, spec.Quality, spec.Uplink = backup.UploadMbps, drawQuality(d.scenario.Network, rng), Host{}.Uplink
+		spec.Role = originRoles[backup.Hidden]
 		origins = append(origins, d.addPeer(d.addHost(spec), nil))
 		origins[1].Backup = true
 	}
@@ -209,6 +233,7 @@ const (
 	drawIngest
 	drawFetch
 	drawChunk
+	drawLock
 )
 
 func draws(s *scenario.Scenario, purpose, index int) *rand.Rand {
@@ -222,7 +247,7 @@ func drawTime(r scenario.Range, rng *rand.Rand) time.Duration {
 const bytesPerMB = 1e6
 
 func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
-	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
+	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, WiFi: h.WiFi, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
 	if crowd != nil {
 		p.Kind, p.KeepBytes, p.Steady = cmp.Or(h.Kind, crowd.Kind), int64(crowd.KeepMB*bytesPerMB), crowd.Steady
 	}
@@ -242,7 +267,8 @@ func (d *Director) start(p *peer, sameDisk bool) {
 		return
 	}
 	p.ID = d.checker.Start(d.now, p.Peer, p.Host, sameDisk)
-	p.started, p.running, p.paused = d.now, true, false
+	p.started, p.running, p.paused, p.locked = d.now, true, false, false
+	d.planLock(p)
 	d.noteConduct(p)
 	d.updateChurning(p)
 	d.world.Start(p.Process)

@@ -46,6 +46,7 @@ func (w *diary) Start(p Process) {
 func (w *diary) AddHost(h Host)                         { w.hosts = append(w.hosts, h) }
 func (w *diary) Stop(p Process, how scenario.Action)    { w.note(how, p.Peer) }
 func (w *diary) Pause(p Process, on bool)               { w.note("pause", p.Peer, on) }
+func (w *diary) Hide(p Process)                         { w.note("hide", p.Peer) }
 func (w *diary) Alter(p Process)                        { w.note("alter", p.Peer, p.Traits) }
 func (w *diary) SetEnded(p Process, ended bool)         { w.note("end", p.Peer, ended) }
 func (w *diary) Rot(p Process)                          { w.note("rot", p.Peer) }

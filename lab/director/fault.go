@@ -198,6 +198,9 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		d.checker.Archive.Harm(d.now, p.Peer)
 		d.stop(p, f.Do)
 		return func() { d.start(p, false) }
+	case scenario.Lock:
+		d.lock(p, rng)
+		return nil
 	case scenario.Pause:
 		d.pause(p, true)
 		frozen := p.ID

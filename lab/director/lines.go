@@ -27,7 +27,7 @@ func (d *Director) addSeated(s *seating, number int) *host {
 	spec := s.specs[number/perLine]
 	spec.InLink = s.inLink[number]
 	if share, place := s.crowd.Phones, float64(number); int(share*(place+1)) > int(share*place) { // they are spread evenly
-		spec.Kind = scenario.Phone
+		spec.Kind, spec.Role = scenario.Phone, netmodel.Public
 	}
 	spec.Sharing = netmodel.Sharing{PerAddress: uint16(perAddress), PerLine: uint16(perLine), Member: uint16(number % perAddress)}
 	h := d.addSharingHost(spec, *line, *address)

@@ -52,9 +52,9 @@ func (d *Director) placedAt(host check.HostID, who scenario.Who) bool {
 }
 
 // open reports whether an action can be done to the peer now. A frozen process
-// cannot be frozen again, and would not heed a request to quit. Only a keeper has a pledge.
+// cannot be frozen again, and would not heed a request to quit. A screen is locked only once. Only a keeper has a pledge.
 func (p *peer) open(do scenario.Action) bool {
-	if p.KeepBytes == 0 && slices.Contains(scenario.Controls, do) {
+	if p.KeepBytes == 0 && slices.Contains(scenario.Controls, do) || p.locked && do == scenario.Lock {
 		return false
 	}
 	return p.running && !(p.paused && (do == scenario.Pause || do == scenario.Quit))

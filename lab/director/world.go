@@ -24,8 +24,10 @@ type World interface {
 	// Start runs a process on its peer's data folder. IDs rise by one.
 	Start(Process)
 	// Stop ends a process, perhaps a paused one, by one of scenario.Stops, with
-	// what that does to its data folder.
+	// what that does to its data folder. With scenario.Lock, it is frozen for good.
 	Stop(p Process, how scenario.Action)
+	// Hide tells a page that it is no longer in view.
+	Hide(p Process)
 	Pause(p Process, on bool)
 	// Alter applies p's new Traits to the running process.
 	Alter(p Process)
@@ -76,11 +78,15 @@ type Host struct {
 	UploadMbps    float64
 	DownloadMbps  float64
 	Kind          scenario.Kind // of its crowd
+	WiFi          scenario.WiFi // if it is a phone
 	NoUDP         bool          // only TCP gets out
 	InLink        int           // the link names its first seats, this many, as entry peers
 	netmodel.Quality
 	netmodel.Access
 }
+
+// Metered reports whether the host is a phone on mobile data.
+func (h Host) Metered() bool { return h.Kind == scenario.Phone && h.WiFi == scenario.MobileData }
 
 // Named returns the addresses by which the link names the host's entry peers, given its public
 // address and the port of its first seat. Behind a NAT or a shared address, they lead nowhere.
@@ -101,6 +107,7 @@ type Process struct {
 	Peer       check.PeerID
 	Host       check.HostID
 	Kind       scenario.Kind // empty for an origin
+	WiFi       scenario.WiFi // its host's
 	Seat       int           // which of its host's peers this is, from 0
 	UploadMbps float64       // what a relay is told of its line; others measure theirs
 	KeepBytes  int64         // on its command line, which no fault changes

@@ -23,11 +23,12 @@ const (
 // shard owns a bundle at a time.
 type bundle struct {
 	from, to netmodel.Endpoint
-	host     int     // the receiver, once its shard has the bundle
-	sender   int     // a host
-	loss     float32 // of the sender's line
-	onLAN    bool    // it stays within one line
-	sides    uint64  // the sender's partitions when it sent
+	host     int           // the receiver, once its shard has the bundle
+	sender   int           // a host
+	loss     float32       // of the sender's line
+	onLAN    bool          // it stays within one line
+	sides    uint64        // the sender's partitions when it sent
+	role     netmodel.Role // the sender's
 	segment  int
 	tcpStart
 	// first and last are when those datagrams pass the stage they are in.

@@ -11,7 +11,7 @@ import (
 func sampleBundle() *bundle {
 	b := newBundle(25)
 	b.from, b.to = netmodel.Endpoint{IP: 1, Port: 2}, netmodel.Endpoint{IP: 3, Port: 4}
-	b.segment, b.first, b.last = 10, 5, 6
+	b.segment, b.first, b.last, b.role = 10, 5, 6, netmodel.Hidden
 	b.buf = append(b.buf, "three datagrams, one shy."...)
 	return b
 }

@@ -136,3 +136,23 @@ func TestSharedLinesAndAddresses(t *testing.T) {
 		t.Errorf("one line carried 800 ms of data in %v", time.Since(start))
 	}
 }
+
+func TestAHiddenHostHearsOnlyServersThatItHasWrittenTo(t *testing.T) {
+	sw := testSwitch(t, 0, nil)
+	with := func(id int, role netmodel.Role) testHost {
+		return addTestHost(t, sw, id, func(l *Line) { l.Role = role })
+	}
+	origin, backup, server, viewer := with(1, netmodel.Hidden), with(2, netmodel.Hidden), with(3, netmodel.Server), with(4, netmodel.Public)
+	expectPath(t, "a server, unasked", server, origin, origin.addr(), false)
+	expectPath(t, "to a server", origin, server, server.addr(), true)
+	expectPath(t, "its answer", server, origin, origin.addr(), true)
+	for _, other := range []testHost{backup, viewer} {
+		expectPath(t, "to another", origin, other, other.addr(), false)
+		expectPath(t, "from another", other, origin, origin.addr(), false)
+	}
+	expectPath(t, "a viewer to a server", viewer, server, server.addr(), true)
+	traffic, _ := sw.Read()
+	if i := slices.IndexFunc(traffic, func(t Traffic) bool { return t.Host == 1 }); !slices.Contains(traffic[i].Strangers, 4) || slices.Contains(traffic[i].Strangers, 3) {
+		t.Errorf("the strangers are %v", traffic[i].Strangers)
+	}
+}

@@ -2,6 +2,7 @@ package fabric
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"umbra/lab/netmodel"
@@ -64,12 +65,16 @@ type Traffic struct {
 	// Sent is what the uplink took, and Dropped what its full queue did not.
 	Sent    [kinds]int64
 	Dropped int64
+	// OnLAN is what the host sent to others on its line.
+	OnLAN [kinds]int64
 	// Full is the part of Sent[Archive] in datagrams that can be a piece's.
 	Full int64
 	// StreamFrom is the stream data delivered to the host, by sending host.
 	StreamFrom map[int]int64
 	// StreamDatagrams counts the datagrams of that data in the same way.
 	StreamDatagrams map[int]int64
+	// Strangers are the hosts, other than servers, that wrote to this hidden one.
+	Strangers []int
 	// Pings is what the uplink's queue would have added to each of the
 	// household's pings, about ten a second.
 	Pings []time.Duration
@@ -143,6 +148,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*b
 			b = newBundle(min(left, maxBundle))
 			b.from, b.to, b.sides, b.segment, b.first = from, s.to, p.line.Reach.Sides, s.segment, at
 			b.sender, b.loss, b.onLAN, b.tcpStart = p.line.Host, float32(p.line.Loss), onLAN, s.tcpStart
+			b.role = p.line.Role
 		}
 		b.buf, b.last = append(b.buf, datagram...), at
 	}
@@ -155,7 +161,9 @@ func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*b
 func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN, isTCP bool, kind Kind) (at time.Duration, ok bool) {
 	size := len(datagram) + netmodel.HeaderBytes + to.ExtraBytes()
 	if onLAN {
-		at, ok = p.links.LAN.Send(now, size)
+		if at, ok = p.links.LAN.Send(now, size); ok {
+			p.traffic.OnLAN[kind] += int64(size)
+		}
 		return at + netmodel.LANDelay, ok
 	}
 	if at, ok = p.links.Up.Send(p.links.ReleaseUp(now), size); !ok {
@@ -191,6 +199,12 @@ func (p *port) approach(b *bundle, pass func(*bundle)) {
 // partitions, the downlink and the router. It leaves in b what is to be delivered
 // and when, and returns false if that is nothing.
 func (p *port) download(b *bundle) bool {
+	if !b.role.Reaches(p.line.Role) {
+		if p.line.Role == netmodel.Hidden && !slices.Contains(p.traffic.Strangers, b.sender) {
+			p.traffic.Strangers = append(p.traffic.Strangers, b.sender)
+		}
+		return false
+	}
 	if !b.onLAN && (p.line.NoUDP && !b.isTCP || b.to.IP != p.router.Public) || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
 		return false
 	}

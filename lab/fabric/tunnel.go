@@ -21,8 +21,8 @@ const (
 	tunnelHold   = 8 * time.Millisecond
 	tunnelMargin = 8 * time.Millisecond
 	// recordHeader is two endpoints, sides, first, last, segment, size, the
-	// endpoints' IPv6 suffixes, the sender and its loss, and the tcpStart.
-	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2 + 4 + 2 + 4 + 5
+	// endpoints' IPv6 suffixes, the sender and its loss, the tcpStart, and the role.
+	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2 + 4 + 2 + 4 + 5 + 1
 )
 
 // Far is another machine of the lab.
@@ -147,7 +147,7 @@ func appendRecord(to []byte, b *bundle) []byte {
 		protocol = protocolTCP
 	}
 	to = be.AppendUint32(append(to, protocol), b.sequence)
-	return append(to, b.payload()...)
+	return append(append(to, byte(b.role)), b.payload()...)
 }
 
 // parseRecords passes on each record up to the first that is malformed.
@@ -164,6 +164,7 @@ func parseRecords(data []byte, pass func(*bundle)) {
 		b.sender, b.loss = int(be.Uint16(data[44:])), math.Float32frombits(be.Uint32(data[46:]))
 		b.sides, b.segment, b.tcpStart = be.Uint64(data[12:]), segment, tcpStart{isTCP, be.Uint32(data[51:])}
 		b.first, b.last = time.Duration(be.Uint64(data[20:])), time.Duration(be.Uint64(data[28:]))
+		b.role = netmodel.Role(data[55])
 		b.buf = append(b.buf, data[recordHeader:recordHeader+size]...)
 		pass(b)
 		data = data[recordHeader+size:]

@@ -27,6 +27,7 @@ type Access struct {
 	// NoHairpin says that the router does not turn round what is sent to its public IPv4 address from behind it.
 	NoHairpin bool
 	LAN       LAN
+	Role      Role
 	Sharing
 }
 
@@ -56,6 +57,7 @@ type Router struct {
 	Access
 	Public        uint32
 	nat, firewall *NAT // nil where there is none
+	written       allowlist
 }
 
 // NewRouter returns a router with no flows.
@@ -69,6 +71,9 @@ func NewRouter(a Access, public uint32, seed uint64) Router {
 	if a.NAT != Open && a.Family != IPv4 {
 		r.firewall = NewNAT(false, seed)
 		r.firewall.keepsPorts = true
+	}
+	if a.Role == Hidden {
+		r.written = allowlist{}
 	}
 	return r
 }
@@ -91,6 +96,7 @@ func (r *Router) OnLAN(e Endpoint) bool {
 func (r *Router) Out(now time.Duration, inner uint16, to Endpoint) (from Endpoint, ok bool) {
 	from, ok = r.Own(r.Public, to.IsIPv6()), true
 	from.Port = inner
+	r.written.wrote(to)
 	if table := r.tableFor(to); table != nil {
 		from.IP = r.Public
 		from.Port, ok = table.Out(now, inner, to)
@@ -105,6 +111,7 @@ func (r *Router) In(now time.Duration, from, to Endpoint) (own Endpoint, ok bool
 	ok = r.Family.Reaches(to) && (to == own || to.IP == r.Public && !to.IsIPv6())
 	ok = ok && !(r.NoHairpin && r.Translated() && from.IP == r.Public && to.IP == r.Public && !to.IsIPv6())
 	ok = ok && !(r.LAN == KeptApart && (from.IsIPv6() || from.IsPrivate()) && r.OnLAN(from))
+	ok = ok && (r.written.admits(from) || from.IP == r.Public)
 	if table := r.tableFor(from); ok && table != nil {
 		own.Port, ok = table.In(now, from, to.Port)
 	}

@@ -47,7 +47,11 @@ func (c *Comparison) Add(old, new *report.Report) {
 // playedAlike compares what happened in each second, and the packets, bytes and timers of the whole run.
 // It leaves out the figures that are derived from those, which two builds may define differently.
 func playedAlike(a, b *report.Report) bool {
-	return a.ViolationCount == b.ViolationCount && slices.Equal(a.Timeline, b.Timeline) && reflect.DeepEqual(a.Extra["work"], b.Extra["work"])
+	sameSecond := func(x, y report.Second) bool {
+		x.SafeSlots = y.SafeSlots
+		return x == y
+	}
+	return a.ViolationCount == b.ViolationCount && slices.EqualFunc(a.Timeline, b.Timeline, sameSecond) && reflect.DeepEqual(a.Extra["work"], b.Extra["work"])
 }
 
 // Worse reports whether the new build loses more of any kind, beyond chance.

@@ -20,7 +20,7 @@ import (
 const (
 	// version changes with the orders and notes. It is mixed into the proof,
 	// so builds that differ refuse each other.
-	version    = "umbra-lab part 1"
+	version    = "umbra-lab part 2"
 	greetLimit = 5 * time.Second
 	// dialPatience lets the operator start the conductor and the parts in any order.
 	dialPatience = time.Minute

@@ -23,6 +23,21 @@ import (
 	"umbra/lab/scenario"
 )
 
+// firstSitePort is where a host's first browser gets the page. It stays the same after a restart, since a page's storage goes by its address.
+const firstSitePort = 9400
+
+// connectionTypes are what a phone's browser says of its connection.
+var connectionTypes = map[scenario.WiFi]string{scenario.MobileData: "cellular", scenario.WiFiTold: "wifi"}
+
+func (o Hide) carryOut(p *Part) {
+	p.onProcess(o.Process, func(pr *process) error {
+		if pr.observer != nil {
+			pr.observer.Hide()
+		}
+		return nil
+	})
+}
+
 // writeSite has umbra write its page. That may take a compiler many seconds, so it is done before the run, for a link that leads nowhere.
 func (p *Part) writeSite() (site.Files, error) {
 	if _, err := exec.LookPath(browser.Chromium); err != nil {
@@ -49,14 +64,18 @@ func (pr *process) prepareBrowser(link string) (watch func(*sync.WaitGroup), err
 	var listener net.Listener
 	if err == nil {
 		err = pr.net.Do(func() (err error) {
-			listener, err = net.Listen("tcp", "127.0.0.1:0")
+			listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstSitePort+pr.Seat))
 			return err
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{Handler: browser.NewObserver(files)}
+	if pr.Kind == scenario.Phone {
+		files = files.WithScript(browser.OnConnection(connectionTypes[pr.WiFi]))
+	}
+	pr.observer, pr.site = browser.NewObserver(files), listener
+	server := &http.Server{Handler: pr.observer}
 	go server.Serve(listener)
 	context.AfterFunc(pr.ctx, func() { server.Close() })
 

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"umbra/internal/app/launch"
+	"umbra/lab/browser"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/fabric"
@@ -27,6 +29,8 @@ const (
 	FirstPort = 7400
 	// quitLimit is how long a process may take to heed SIGTERM.
 	quitLimit = 10 * time.Second
+	// frozenFor is how long a locked process keeps its memory. Its peers have given it up by then.
+	frozenFor = 20 * time.Second
 )
 
 // process is one start of umbra origin, watch or relay.
@@ -36,6 +40,8 @@ type process struct {
 	net              *fabric.Host
 	disk             *disk
 	cmd              *exec.Cmd
+	observer         *browser.Observer // of a browser, with the next
+	site             net.Listener
 	ctx              context.Context // ends when the process does
 	kill             func()
 	stopped, paused  atomic.Bool // by the scenario
@@ -68,6 +74,9 @@ func (o Start) start(h *host) error {
 		h.peers[o.Peer] = pe
 	} else {
 		<-pe.process.ctx.Done() // it may still be quitting
+		if site := pe.process.site; site != nil {
+			site.Close() // the new process needs its port
+		}
 	}
 	if o.Backup {
 		if err := os.WriteFile(filepath.Join(pe.disk.dir, keyFile), o.Key, 0o600); err != nil {
@@ -218,6 +227,11 @@ func (o Stop) carryOut(p *Part) {
 		pr.stopped.Store(true)
 		if o.How == scenario.Quit {
 			pr.quit()
+			return nil
+		}
+		if o.How == scenario.Lock { // unlike a killed process, a frozen one does not close its TCP connections
+			pr.signal(syscall.SIGSTOP)
+			time.AfterFunc(frozenFor, pr.kill)
 			return nil
 		}
 		pr.signal(syscall.SIGKILL)

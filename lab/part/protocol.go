@@ -58,7 +58,10 @@ type Start struct {
 	BackupLine *fabric.Line
 }
 
-// Stop ends a process by one of scenario.Stops.
+// Hide tells a page that it is no longer in view.
+type Hide struct{ director.Process }
+
+// Stop ends a process by one of scenario.Stops, or by scenario.Lock.
 type Stop struct {
 	director.Process
 	How scenario.Action
@@ -229,7 +232,7 @@ type Final struct {
 
 func init() {
 	for _, message := range []any{
-		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, Stop{}, Pause{}, Alter{}, Rot{}, Pledge{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
+		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, Hide{}, Stop{}, Pause{}, Alter{}, Rot{}, Pledge{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
 		Ping{}, Ready{}, Failure{}, Remark{}, OriginUp{}, Status{}, Added{}, Archived{}, Ingested{}, Fetched{}, Second{}, Final{}, check.Observation{},
 	} {
 		gob.Register(message)

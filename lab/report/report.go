@@ -53,14 +53,24 @@ type Report struct {
 
 	Dark                 int64   `json:"dark"` // owed, and played in time in neither picture
 	DarkShare            float64 `json:"dark_share"`
+	DarkAdmittedShare    float64 `json:"dark_admitted_share"` // of viewers that had played either picture
+	DarkExcusedShare     float64 `json:"dark_excused_share"`  // never played, among the seconds that an origin's outage excuses
 	DarkShareWorst10s    float64 `json:"dark_share_worst_10s"`
 	FirstPictureS        Wait    `json:"first_picture_s"`
 	SwitchesPerViewerMin float64 `json:"switches_per_viewer_min"`
 	Wide                 Wide    `json:"wide"`
 	CopiesPerBuilding    *Copies `json:"copies_per_building,omitempty"`
 
+	MeteredRelayedMB float64 `json:"metered_relayed_mb"` // of either picture, by phones on mobile data
+	OriginStrangers  int     `json:"origin_strangers"`   // peers other than relays that learnt a hidden origin's address
+	// Replay is in no report, since no scenario with a replay can be played. It gives limits their keys.
+	Replay *Replay `json:"replay,omitempty"`
+
 	// Figures says how true the origin's own counts were: watching, behind, queue and archived.
 	Figures map[string]Figure `json:"figures,omitempty"`
+
+	// Upload says where all the upload went. Only the simulator gives it, and only when asked.
+	Upload []UploadUse `json:"upload,omitempty"`
 
 	// UnarchivedChunks are the seconds of the source that Archive counts as unarchived.
 	UnarchivedChunks []int `json:"unarchived_chunks,omitempty"`
@@ -138,6 +148,22 @@ type Wide struct {
 	WronglyQueued     int     `json:"wrongly_queued"`
 }
 
+// UploadUse is a part of the upload of all the lines on which something ran, as a mean over the measured seconds.
+type UploadUse struct {
+	Group string  `json:"group"`
+	Use   string  `json:"use"`
+	Mbps  float64 `json:"mbps"`
+	Share float64 `json:"share"`
+}
+
+// Replay says how those fared who watched the past.
+type Replay struct {
+	StartS         Delay   `json:"start_s"`
+	StallShare     float64 `json:"stall_share"`
+	FullShare      float64 `json:"full_share"`
+	LostPlaceShare float64 `json:"lost_place_share"`
+}
+
 // Copies says how many times the stream came down the lines that ten or more viewers share.
 type Copies struct {
 	Buildings int     `json:"buildings"`
@@ -199,7 +225,7 @@ type Archive struct {
 	RoomAtEndMB float64 `json:"room_at_end_mb,omitempty"` // on each of three hosts
 }
 
-// Delay is from a chunk's last byte to its being called archived.
+// Delay is how long something took, such as from a chunk's last byte to its being called archived.
 type Delay struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
@@ -219,6 +245,11 @@ type Recovery struct {
 	// LastSlowJoinS is when the last viewer that waited over 8 s first played.
 	// Unlike LastFirstPlayS it is blind to the replacements that churn keeps sending.
 	LastSlowJoinS float64 `json:"last_slow_join_s"`
+	// UsualLagWithinS is how long after LastFaultS the median lag was back to stay. It is nil
+	// if that never happened, or if nobody played before the first fault.
+	UsualLagWithinS *float64 `json:"usual_lag_within_s,omitempty"`
+	// LostPlaceShare is over the pages that had the full picture and were reloaded, and nil if there were none.
+	LostPlaceShare *float64 `json:"lost_place_share,omitempty"`
 	// SlowestJoiner is a process that still waited at the end, or else the one of LastSlowJoinS.
 	SlowestJoiner int `json:"-"`
 }

@@ -46,8 +46,11 @@ func (r *Report) figures() []figure {
 		add("wide", "on lines that can carry the stream, %d of %d lost (%.2g), %d after admission; %d wrongly queued", w.Lost, w.Owed, w.LostShare, w.LostAdmitted, w.WronglyQueued)
 	}
 	if r.Dark != r.Lost {
-		add("dark", "%d in neither picture (%.2g); worst 10 s %.2g; first picture p50 %.2f s, p99 %.2f s; %.2f switches a minute watched",
-			r.Dark, r.DarkShare, r.DarkShareWorst10s, r.FirstPictureS.P50, r.FirstPictureS.P99, r.SwitchesPerViewerMin)
+		add("dark", "%d in neither picture (%.2g, and %.2g after a first picture); worst 10 s %.2g; first picture p50 %.2f s, p99 %.2f s; %.2f switches a minute watched",
+			r.Dark, r.DarkShare, r.DarkAdmittedShare, r.DarkShareWorst10s, r.FirstPictureS.P50, r.FirstPictureS.P99, r.SwitchesPerViewerMin)
+	}
+	if r.DarkExcusedShare > 0 {
+		add("excused", "%.2g of the seconds that an origin's outage excuses were never played", r.DarkExcusedShare)
 	}
 	if c := r.CopiesPerBuilding; c != nil {
 		add("buildings", "%d, whose lines carried a mean of %.2f copies, and at most %.2f", c.Buildings, c.Mean, c.Max)
@@ -60,8 +63,20 @@ func (r *Report) figures() []figure {
 	rec := r.Recovery
 	add("recovery", "%.1f s after the last fault; %d behind and %d waiting at the end; last slow join at %.0f s",
 		rec.BackWithinS, rec.BehindAtEnd, rec.WaitingAtEnd, rec.LastSlowJoinS)
+	if rec.UsualLagWithinS != nil {
+		add("usual lag", "back %.1f s after the last fault", *rec.UsualLagWithinS)
+	}
+	if rec.LostPlaceShare != nil {
+		add("reloads", "%.3f of the reloaded pages lost the full picture", *rec.LostPlaceShare)
+	}
 	if f := r.ExcusedFigures(); f.Excused > 0 {
 		add("unheard", "%d of %d readings lacked people whom the origin had lost touch with: at most %d, and for %.1f s on end", f.Excused, f.Readings, f.MostExcused, f.ExcusedForS)
+	}
+	if r.MeteredRelayedMB > 0 {
+		add("metered", "%.1f MB were relayed over mobile data", r.MeteredRelayedMB)
+	}
+	if r.OriginStrangers > 0 {
+		add("strangers", "%d peers learnt the address of a hidden origin", r.OriginStrangers)
 	}
 	if r.CostlyEvictions > 0 {
 		add("evicted", "%d lost a second when they had to give their place to an orphan", r.CostlyEvictions)
@@ -95,6 +110,29 @@ func (r *Report) WriteTimeline(w io.Writer) {
 		fmt.Fprintf(w, "%6d %8d %8d %8d %9d %7d %7d %8.2f %8.2f %6.2f %6.2f %7d %7.1f\n", row.AtS, row.Running, row.Playing,
 			row.SafeSlots, row.Owed, row.Lost, row.Dark, row.LagP50, row.LagP99, row.Depth, row.BestDepth, row.Moves, row.OriginMbps)
 	}
+}
+
+// WriteUpload writes the account of the upload, if the report has one.
+func (r *Report) WriteUpload(w io.Writer) {
+	if len(r.Upload) == 0 {
+		return
+	}
+	var all UploadUse
+	groups := map[string]float64{}
+	for _, u := range r.Upload {
+		groups[u.Group] += u.Share
+		all.Mbps, all.Share = all.Mbps+u.Mbps, all.Share+u.Share
+	}
+	const row = "%-22s %-38s %10.1f %6.1f\n"
+	fmt.Fprintf(w, "%-22s %-38s %10s %6s\n", "upload", "", "Mbps", "%")
+	for i, u := range r.Upload {
+		var group string
+		if i == 0 || u.Group != r.Upload[i-1].Group {
+			group = fmt.Sprintf("%s, %.1f%%", u.Group, 100*groups[u.Group])
+		}
+		fmt.Fprintf(w, row, group, u.Use, u.Mbps, 100*u.Share)
+	}
+	fmt.Fprintf(w, row, "in all", "", all.Mbps, 100*all.Share)
 }
 
 // WriteWorst lists the faults as played, and the viewers that fared worst.

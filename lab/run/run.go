@@ -60,6 +60,8 @@ type conductor struct {
 	load    load
 	homes   homes
 	traffic []check.Traffic
+
+	meteredBytes int64 // of stream, relayed over mobile data
 }
 
 func newConductor(s *scenario.Scenario, config Config) *conductor {
@@ -230,7 +232,10 @@ func (c *conductor) report() *report.Report {
 	for _, reason := range reasons {
 		c.checker.Note("overloaded: %s", reason)
 	}
-	r := c.checker.Finish(check.Totals{Mode: "lab", Traffic: c.sources.withoutData(c.traffic), SourceBytes: c.sources.fileBytes, Copies: c.copies()})
+	for id := range c.world.strangers {
+		c.checker.Observe(check.Observation{Kind: check.SawHiddenOrigin, Proc: id})
+	}
+	r := c.checker.Finish(check.Totals{Mode: "lab", MeteredBytes: c.meteredBytes, Traffic: c.sources.withoutData(c.traffic), SourceBytes: c.sources.fileBytes, Copies: c.copies()})
 	r.Overloaded, r.Extra = len(reasons) > 0, extra
 	r.CPUCores, r.RSSMB = c.costs.cpu.Seconds()/c.measuredSeconds(), c.costs.memory()
 	return r

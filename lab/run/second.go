@@ -31,8 +31,16 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 		h.stream = t.StreamFrom
 		for sender, bytes := range t.StreamFrom {
 			c.checker.SawDownload(check.HostID(sender), check.HostID(t.Host), check.Due(s.Index), bytes-streamHeaders*t.StreamDatagrams[sender])
+			if c.world.hosts[sender].metered && h.parents[check.HostID(sender)] && !c.world.shareLine(sender, t.Host) {
+				c.meteredBytes += bytes // the switch takes a phone's reports on RTP for stream too, so only a parent's bytes count
+			}
 		}
-		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
+		for _, stranger := range t.Strangers {
+			if h := c.world.hosts[stranger]; h.seats > 0 {
+				c.world.strangers[h.newest] = true
+			}
+		}
+		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream] + t.OnLAN[fabric.Control] + t.OnLAN[fabric.Stream]
 		if t.Host == int(check.OriginHost) {
 			total.Origin, total.OriginControl = sent(t), sent(t)-t.Sent[fabric.Stream]
 		} else if h.seats > 0 && (c.scenario.Backup == nil || t.Host != int(check.BackupHost)) {

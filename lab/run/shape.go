@@ -62,6 +62,11 @@ func (c *conductor) takeStatus(s part.Status) {
 		}
 	}
 	parent, smallParent := c.processNamed(s.Parent), c.processNamed(s.SmallParent)
+	for _, named := range []check.ProcID{parent, smallParent} {
+		if named != check.NoProc {
+			c.world.hosts[c.world.procs[s.Proc].Host].parents[c.world.procs[named].Host] = true
+		}
+	}
 	if smallParent != l.smallParent {
 		l.smallParent, l.named = smallParent, 0
 		c.trace(s.At, s.Proc, "small parent p%d", smallParent)

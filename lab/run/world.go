@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"net/netip"
 	"slices"
 
 	"umbra/internal/net/invite"
@@ -30,21 +31,26 @@ type world struct {
 	procs      []director.Process
 	latest     map[check.PeerID]check.ProcID
 	partitions map[int]*partition
-	sides      uint64 // the bits that partitions in force use
+	strangers  map[check.ProcID]bool // the processes that had a hidden origin's address in their link, or wrote to it
+	origins    []invite.Address      // that the link names
+	sides      uint64                // the bits that partitions in force use
 }
 
 func newWorld(s *setting, a *archive, from *sources) *world {
-	return &world{setting: s, archive: a, sources: from, latest: map[check.PeerID]check.ProcID{}, partitions: map[int]*partition{}}
+	return &world{setting: s, archive: a, sources: from, latest: map[check.PeerID]check.ProcID{}, partitions: map[int]*partition{}, strangers: map[check.ProcID]bool{}}
 }
 
 type host struct {
 	machine *machine
 	line    fabric.Line
+	first   check.HostID // on its line
 	// The first host on a line, or at an address, lists all that are there.
 	onLine, atAddress []check.HostID
 	seats             int
-	newest            check.ProcID // that has started on it
-	station           bool         // it adds files to the archive
+	newest            check.ProcID          // that has started on it
+	metered           bool                  // it is a phone on mobile data
+	parents           map[check.HostID]bool // the hosts that its processes have ever named as their parents'
+	station           bool                  // it adds files to the archive
 	// stream is the last second's stream data, by the host that sent it.
 	stream map[int]int64
 }
@@ -61,7 +67,15 @@ func (w *world) takeLink(text string) {
 		w.fail(fmt.Errorf("the origin's link: %w", err))
 	}
 	link.Entries = w.entries
-	w.link = link.String()
+	w.link, w.origins = link.String(), link.Origins
+}
+
+func (w *world) linkNamesHiddenOrigin() bool {
+	return slices.ContainsFunc(w.origins, func(named invite.Address) bool {
+		addr, _ := netip.ParseAddr(named.Host) // the lab's links have no names
+		host := fabric.Address(netmodel.EndpointOf(netip.AddrPortFrom(addr, 0)).IP).Host()
+		return addr.IsValid() && host < len(w.hosts) && w.hosts[host].line.Role == netmodel.Hidden
+	})
 }
 
 func (w *world) Refuses(feature string) error {
@@ -115,11 +129,13 @@ func (w *world) AddHost(h director.Host) {
 	for _, entry := range h.Named(uint32(line.Address), part.FirstPort) {
 		w.entries = append(w.entries, invite.AddressOf(entry))
 	}
-	w.hosts = append(w.hosts, &host{machine: m})
+	w.hosts = append(w.hosts, &host{machine: m, first: h.Line, metered: h.Metered(), parents: map[check.HostID]bool{}})
 	w.hosts[h.Line].onLine = append(w.hosts[h.Line].onLine, h.ID)
 	w.hosts[h.Address].atAddress = append(w.hosts[h.Address].atAddress, h.ID)
 	w.changeLine(h.ID, func(l *fabric.Line) { *l = line })
 }
+
+func (w *world) shareLine(a, b int) bool { return w.hosts[a].first == w.hosts[b].first }
 
 func (w *world) Place(id check.HostID) (machine int, site string) {
 	m := w.hosts[id].machine
@@ -145,6 +161,9 @@ func (w *world) Start(p director.Process) {
 	}
 	w.procs, w.latest[p.Peer] = append(w.procs, p), p.ID
 	w.orderStart(p)
+	if w.linkNamesHiddenOrigin() {
+		w.strangers[p.ID] = true
+	}
 	w.trace(w.now(), p.ID, "starts: peer %d, host %d at %v, upload %.1f Mbps, round trip %d ms, NAT %v (symmetric %v), keeps %d MB",
 		p.Peer, p.Host, h.line.Address.IP(), h.line.UploadMbps, h.line.RTT.Milliseconds(), h.line.NAT != netmodel.Open, h.line.NAT == netmodel.SymmetricNAT, p.KeepBytes/1e6)
 }
@@ -152,6 +171,11 @@ func (w *world) Start(p director.Process) {
 func (w *world) Stop(p director.Process, how scenario.Action) {
 	w.order(p.Host, part.Stop{Process: p, How: how})
 	w.trace(w.now(), p.ID, "%s", how)
+}
+
+func (w *world) Hide(p director.Process) {
+	w.order(p.Host, part.Hide{Process: p})
+	w.trace(w.now(), p.ID, "is hidden")
 }
 
 func (w *world) Pause(p director.Process, on bool) {

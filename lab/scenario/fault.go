@@ -35,6 +35,7 @@ const (
 	Vanish    Action = "vanish"
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
+	Lock      Action = "lock"
 	Pause     Action = "pause"
 	Starve    Action = "starve"
 	Partition Action = "partition"
@@ -60,13 +61,13 @@ const (
 	Discard   Action = "discard"
 )
 
-// Stops end a process; Controls are what a keeper's owner does; Misbehaviours make
+// Stops end a process, which can be started again; Controls are what a keeper's owner does; Misbehaviours make
 // a peer dishonest; Actions lists all.
 var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Relabel, Discard}
-	Actions       = slices.Concat(Stops, []Action{Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Lock, Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

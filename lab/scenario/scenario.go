@@ -31,6 +31,7 @@ type Scenario struct {
 	Ingests     []Ingest `toml:"ingest,omitempty"`
 	Fetches     []Fetch  `toml:"fetch,omitempty"`
 	Faults      []Fault  `toml:"fault,omitempty"`
+	Rewinds     []Rewind `toml:"rewind,omitempty"`
 
 	// FiguresOnlyReported keeps the origin's wrong figures out of the violations, but for too many archived. They are still judged, and in the report.
 	FiguresOnlyReported bool `toml:"figures_only_reported,omitempty"`
@@ -50,12 +51,21 @@ type Stream struct {
 type Origin struct {
 	UploadMbps   float64  `toml:"upload_mbps"`
 	DownloadMbps *float64 `toml:"download_mbps"`
+	Hidden       bool     `toml:"hidden,omitempty"` // only relays can exchange packets with it, and only after it has written to them
+	Expects      *Expects `toml:"expects,inline,omitempty"`
 	Shaper
+}
+
+// Expects is the operator's word that so many will watch by some time.
+type Expects struct {
+	Viewers int     `toml:"viewers"`
+	At      Seconds `toml:"at_s"`
 }
 
 // Backup is a second origin on a host of its own. It gets the same source, and the link names it.
 type Backup struct {
 	UploadMbps float64 `toml:"upload_mbps"`
+	Hidden     bool    `toml:"hidden,omitempty"` // as in Origin
 }
 
 // Network holds what all paths have in common.
@@ -68,7 +78,7 @@ type Network struct {
 // Queue is the depth of each uplink's drop-tail queue.
 func (n Network) Queue() time.Duration { return Seconds(n.QueueMs / 1000).D() }
 
-// Crowd is a group of viewers. Parse fills in the defaults, so no pointer is nil but some of Line's.
+// Crowd is a group of viewers. Parse fills in the defaults, so no pointer is nil but ReplayFrom and some of Line's.
 type Crowd struct {
 	Name         string  `toml:"name"`
 	Count        int     `toml:"count"`
@@ -86,6 +96,10 @@ type Crowd struct {
 	Steady       bool    `toml:"steady,omitempty"`        // its computers have been on through a night
 	BesideOrigin bool    `toml:"beside_origin,omitempty"` // its peers run on the origin's computer, and have its line
 	Churns       *bool   `toml:"churns"`
+	WiFi         WiFi    `toml:"wifi,omitempty"`
+	Agrees       float64 `toml:"agrees,omitempty"`        // the share who say yes if the page asks them to help
+	LockPerMin   float64 `toml:"lock_per_min,omitempty"`  // the share that locks its screen each minute
+	ReplayFrom   *Range  `toml:"replay_from_s,omitempty"` // its people come only for the replay, and start at such a second
 	Line
 }
 
@@ -102,6 +116,16 @@ const (
 
 // InBrowser reports whether the kind is a page in a browser, with nothing installed.
 func (k Kind) InBrowser() bool { return k == Browser || k == Phone }
+
+// WiFi says how a crowd's phones are connected.
+type WiFi string
+
+// The values of WiFi.
+const (
+	MobileData WiFi = ""
+	WiFiTold   WiFi = "told"   // the browser tells the page that it is on Wi-Fi
+	WiFiUntold WiFi = "untold" // the page cannot tell
+)
 
 // The orders in which a crowd can arrive, and the ways churn picks a leaver.
 const (
@@ -133,6 +157,12 @@ type Exits struct {
 	Quit   float64 `toml:"quit"`
 	Kill   float64 `toml:"kill"`
 	Vanish float64 `toml:"vanish"`
+	Lock   float64 `toml:"lock,omitempty"`
+}
+
+// Sum adds up the shares.
+func (e Exits) Sum() float64 {
+	return e.Quit + e.Kill + e.Vanish + e.Lock
 }
 
 // Ingest adds raw frames; with no UploadMbps it does so on the origin's host.
@@ -257,6 +287,9 @@ func (s *Scenario) HasKeepers() bool {
 	return slices.ContainsFunc(s.Crowds, func(c Crowd) bool { return c.KeepMB > 0 })
 }
 
+// HidesAnOrigin reports whether either origin is hidden.
+func (s *Scenario) HidesAnOrigin() bool { return s.Origin.Hidden || s.Backup != nil && s.Backup.Hidden }
+
 // Viewers is the size of all crowds, without churn's replacements.
 func (s *Scenario) Viewers() int {
 	n := 0
@@ -266,11 +299,15 @@ func (s *Scenario) Viewers() int {
 	return n
 }
 
-// Scale multiplies every crowd's count, leaving at least one viewer in each.
+// Scale multiplies every crowd's count, leaving at least one viewer in each, and the audience that the operator expects.
 func (s *Scenario) Scale(factor float64) error {
+	scaled := func(count int) int { return max(1, int(math.Round(float64(count)*factor))) }
+	if e := s.Origin.Expects; e != nil {
+		e.Viewers = scaled(e.Viewers)
+	}
 	for i := range s.Crowds {
 		c := &s.Crowds[i]
-		c.Count = max(1, int(math.Round(float64(c.Count)*factor)))
+		c.Count = scaled(c.Count)
 		c.InLink = min(c.InLink, c.Count)
 	}
 	return s.validate()

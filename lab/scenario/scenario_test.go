@@ -37,31 +37,43 @@ func TestDefaults(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	const fault = "[[fault]]\nat_s = 1\n"
 	for added, want := range map[string]string{
-		"colour = 3":                                    "colour",
-		"[weather]\nrain = 1":                           "weather",
-		"kind = 'toaster'":                              "toaster",
-		"in_link = 4":                                   "in_link",
-		"kind = 'phone'\nin_link = 1":                   "no address",
-		"kind = 'browser'\nkeep_mb = 1":                 "cannot keep",
-		"[backup]":                                      "backup.upload_mbps",
-		fault + "do = 'kill'\nwho = 'backup'":           "no [backup]",
-		"per_line = 0":                                  "per_line",
-		"per_line = 2\nper_address = 3":                 "multiple",
-		"mtu = 9000":                                    "mtu",
-		"family = 'ipv5'":                               "ipv5",
-		"loss = 2":                                      "loss",
-		"jitter_ms = -1":                                "jitter_ms",
-		"stalls = { for_ms = 100 }":                     "every_s",
-		"per_host = 0":                                  "per_host",
-		"unreachable = nan":                             "unreachable",
-		"download_mbps = [1, 2, 3]":                     "pair",
-		"download_mbps = [9, 2]":                        "upper end",
-		`order = "tallest"`:                             "tallest",
-		"[churn]\nexits = { quit = 0.5, faint = 0.5 }":  "faint",
-		"[churn]\nexits = { quit = 0.5 }":               "add up",
-		fault + "do = 'pledge'\nwho = 'random'":         "mb",
-		fault + "do = 'retire'\nwho = 'random'\nmb = 5": "pledge only",
-		fault + "do = 'retire'\nwho = 'origin'":         "no keeper",
+		"colour = 3":                                               "colour",
+		"[weather]\nrain = 1":                                      "weather",
+		"kind = 'toaster'":                                         "toaster",
+		"in_link = 4":                                              "in_link",
+		"kind = 'phone'\nin_link = 1":                              "no address",
+		"kind = 'browser'\nkeep_mb = 1":                            "cannot keep",
+		"[backup]":                                                 "backup.upload_mbps",
+		fault + "do = 'kill'\nwho = 'backup'":                      "no [backup]",
+		"wifi = 'told'":                                            "phones only",
+		"kind = 'phone'\nwifi = 'maybe'":                           "maybe",
+		"kind = 'phone'\nagrees = 2":                               "agrees",
+		"agrees = 0.5":                                             "only a page asks",
+		"lock_per_min = -1":                                        "lock_per_min",
+		"replay_from_s = [9, 2]":                                   "replay_from_s",
+		"[backup]\nupload_mbps = 5\nhidden = true":                 "relay",
+		"[churn]\nexits = { quit = 1, lock = 0.5 }":                "add up",
+		"[[rewind]]\nat_s = 9\nfor_s = 5":                          "share",
+		"[[rewind]]\nat_s = 9\nshare = 1":                          "for_s",
+		"[[rewind]]\nat_s = 9\nshare = 1\nfor_s = 5\nto_s = 12":    "still to come",
+		fault + "do = 'lock'\nwho = 'random'\nfor_s = 1":           "undone",
+		"per_line = 0":                                             "per_line",
+		"per_line = 2\nper_address = 3":                            "multiple",
+		"mtu = 9000":                                               "mtu",
+		"family = 'ipv5'":                                          "ipv5",
+		"loss = 2":                                                 "loss",
+		"jitter_ms = -1":                                           "jitter_ms",
+		"stalls = { for_ms = 100 }":                                "every_s",
+		"per_host = 0":                                             "per_host",
+		"unreachable = nan":                                        "unreachable",
+		"download_mbps = [1, 2, 3]":                                "pair",
+		"download_mbps = [9, 2]":                                   "upper end",
+		`order = "tallest"`:                                        "tallest",
+		"[churn]\nexits = { quit = 0.5, faint = 0.5 }":             "faint",
+		"[churn]\nexits = { quit = 0.5 }":                          "add up",
+		fault + "do = 'pledge'\nwho = 'random'":                    "mb",
+		fault + "do = 'retire'\nwho = 'random'\nmb = 5":            "pledge only",
+		fault + "do = 'retire'\nwho = 'origin'":                    "no keeper",
 		fault + "do = 'kill'\nwho = 'random'\non = 'large-file'":   "at_s",
 		"[[fault]]\ndo = 'kill'\nwho = 'random'\non = 'sunset'":    "sunset",
 		"[[fetch]]\nclients = 1\ncount = 1\nof = 'smallest'":       "smallest",
@@ -75,6 +87,16 @@ func TestMistakesAreNamed(t *testing.T) {
 		if _, err := Parse([]byte(least + added)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want an error that names %q", added, err, want)
 		}
+	}
+}
+
+func TestTheExpectedAudienceScalesWithTheCrowds(t *testing.T) {
+	s, err := Parse([]byte("origin.expects = { viewers = 30, at_s = 20 }" + least))
+	if err != nil || s.Scale(2) != nil || *s.Origin.Expects != (Expects{60, 20}) {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	if _, err := Parse([]byte("origin.expects = { at_s = 20 }" + least)); err == nil {
+		t.Error("expects is taken without viewers")
 	}
 }
 

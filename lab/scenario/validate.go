@@ -64,6 +64,12 @@ func (s *Scenario) validate() error {
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
 	s.Origin.validate(p, "origin.")
 	p.within("origin.download_mbps", *s.Origin.DownloadMbps, minMbps, maxMbps)
+	if e := s.Origin.Expects; e != nil {
+		p.within("origin.expects.viewers", float64(e.Viewers), 1, maxViewers)
+		p.within("origin.expects.at_s", float64(e.At), 0, maxSeconds)
+	}
+	p.require(!s.HidesAnOrigin() || slices.ContainsFunc(s.Crowds, func(c Crowd) bool { return c.Kind == Relay }),
+		"hidden needs a crowd of kind \"relay\", since nobody else can reach a hidden origin")
 	if s.Backup != nil {
 		p.within("backup.upload_mbps", s.Backup.UploadMbps, minMbps, maxMbps)
 	}
@@ -111,6 +117,10 @@ func (s *Scenario) validate() error {
 		f.validate(p, names)
 		p.require(f.Who != WhoBackup || s.Backup != nil, "who is %q, and there is no [backup]", f.Who)
 	}
+	for i, r := range s.Rewinds {
+		p.table = fmt.Sprintf("rewind %d: ", i+1)
+		r.validate(p)
+	}
 	return errors.Join(p.found...)
 }
 
@@ -139,6 +149,18 @@ func (c *Crowd) validate(p *problems) {
 	p.within("symmetric", c.Symmetric, 0, 1)
 	p.within("per_host", float64(*c.PerHost), 1, 1000)
 	p.within("keep_mb", c.KeepMB, 0, maxMB)
+	if c.WiFi != MobileData {
+		oneOf(p, "wifi", c.WiFi, WiFiTold, WiFiUntold)
+		p.require(c.Kind == Phone || c.Phones > 0, "wifi goes with phones only")
+	}
+	p.within("agrees", c.Agrees, 0, 1)
+	p.require(c.Agrees == 0 || c.Kind.InBrowser() || c.Phones > 0, "agrees goes with browsers and phones only, since only a page asks")
+	p.within("lock_per_min", c.LockPerMin, 0, 60)
+	p.require(c.LockPerMin == 0 || !c.BesideOrigin, "lock_per_min does not go with beside_origin")
+	if c.ReplayFrom != nil {
+		p.span("replay_from_s", *c.ReplayFrom, 0, maxSeconds)
+		p.require(c.Kind != Relay, "nobody watches at a relay: leave replay_from_s out")
+	}
 }
 
 func (c *Churn) validate(p *problems) {
@@ -148,7 +170,8 @@ func (c *Churn) validate(p *problems) {
 	p.within("exits.quit", c.Exits.Quit, 0, 1)
 	p.within("exits.kill", c.Exits.Kill, 0, 1)
 	p.within("exits.vanish", c.Exits.Vanish, 0, 1)
-	p.addsUp("exits", c.Exits.Quit+c.Exits.Kill+c.Exits.Vanish)
+	p.within("exits.lock", c.Exits.Lock, 0, 1)
+	p.addsUp("exits", c.Exits.Sum())
 }
 
 func (f *Fault) validate(p *problems, crowds []string) {
@@ -176,7 +199,7 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	p.within("with", f.With, 0, 1)
 	p.require(f.With == 0 || f.Do == Partition, "with goes with partition only")
 	p.span("for_s", f.For, 0, maxSeconds)
-	p.require(f.For == Range{} || f.Do != Readdress && f.Do != Rot, "%s cannot be undone: leave for_s out", f.Do)
+	p.require(f.For == Range{} || f.Do != Readdress && f.Do != Rot && f.Do != Lock, "%s cannot be undone: leave for_s out", f.Do)
 	if f.Every != (Range{}) {
 		p.span("every_s", f.Every, 0.1, maxSeconds)
 	}

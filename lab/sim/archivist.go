@@ -146,6 +146,7 @@ func (a *archivist) Send(from uint16, to netip.AddrPort, d *quicmodel.Datagram) 
 	if !sent {
 		return
 	}
+	h.use.add(archiveUse, size)
 	work := &h.shard.worker.work
 	if work.ArchiveBytes += int64(size); a.adding > 0 {
 		work.SourceBytes += int64(size)

@@ -27,12 +27,17 @@ func (a *byteAccount) add(p *wire.Packet, passed, size, extraHeader int) {
 		a.messages[reflect.TypeOf(p.Msg)] += int64(size)
 		return
 	}
-	ip, lane, signature := passed*(wire.IPOverhead+extraHeader), passed*(wire.MaxDatagram-wire.FragmentSize), 0
-	if p.Data.First == 0 && passed > 0 {
-		signature = chunk.Overhead
-	}
+	ip, lane, signature := headersOf(p, passed, extraHeader)
 	a.ipHeaders, a.laneHeaders, a.signatures = a.ipHeaders+int64(ip), a.laneHeaders+int64(lane), a.signatures+int64(signature)
 	a.stream += int64(size - ip - lane - signature)
+}
+
+// headersOf returns the bytes that are not stream in the first datagrams of a packet of stream.
+func headersOf(p *wire.Packet, datagrams, extraHeader int) (ip, lane, signature int) {
+	if p.Data.First == 0 && datagrams > 0 {
+		signature = chunk.Overhead
+	}
+	return datagrams * (wire.IPOverhead + extraHeader), datagrams * (wire.MaxDatagram - wire.FragmentSize), signature
 }
 
 // Bytes are those of all live traffic, by purpose.

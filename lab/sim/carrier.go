@@ -82,9 +82,10 @@ func (p *process) fitCarrier(kind scenario.Kind, config *tree.ViewerConfig) {
 	if !kind.InBrowser() && !p.host.noUDP {
 		return
 	}
-	p.carrier = &carrier{p: p, traits: nat.Traits{Browser: kind.InBrowser()}, noUDP: p.host.noUDP, phone: kind == scenario.Phone}
+	phone := kind == scenario.Phone && !p.host.sim.PhonesRelay
+	p.carrier = &carrier{p: p, traits: nat.Traits{Browser: kind.InBrowser()}, noUDP: p.host.noUDP, phone: phone}
 	if config.Carrier = p.carrier; kind.InBrowser() {
-		config.Carrier, config.Leaf, config.Line = browser{p.carrier}, kind == scenario.Phone, 0
+		config.Carrier, config.Leaf, config.Line = browser{p.carrier}, phone, 0
 	}
 }
 

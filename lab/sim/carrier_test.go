@@ -45,6 +45,15 @@ func TestEachCarrierCostsItsHandshakeAndItsBytes(t *testing.T) {
 	}
 }
 
+func TestCopiesThatUseNoUplinkHideNoOverhead(t *testing.T) {
+	t.Parallel()
+	for _, keys := range []string{"per_line = 24", "beside_origin = true\nchurns = false"} {
+		if r := crowdOf(t, 0, keys); r.Overhead < 0.07 {
+			t.Errorf("%s: the overhead is %.3f, which is less than the headers take", keys, r.Overhead)
+		}
+	}
+}
+
 func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
 	t.Parallel()
 	if udp := crowdOf(t, 0.02, ""); udp.Lost > 0 {

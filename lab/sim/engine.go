@@ -102,12 +102,13 @@ type shard struct {
 
 // A worker is one core's memory. All that it counts is summed in the end.
 type worker struct {
-	home      int           // the first shard that it tries
-	outboxes  [2][][]letter // by turn and by the receiver's shard
-	spare     []*event
-	mostSpare int
-	packet    wire.Packet // the one being handed to a process
-	running   []int32     // the places of the hosts that must run in this window
+	home         int           // the first shard that it tries
+	outboxes     [2][][]letter // by turn and by the receiver's shard
+	spare        []*event
+	mostSpare    int
+	meteredBytes int64       // of stream, sent over mobile data
+	packet       wire.Packet // the one being handed to a process
+	running      []int32     // the places of the hosts that must run in this window
 
 	traffic  []check.Traffic
 	counters tree.Counters

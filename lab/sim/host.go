@@ -25,8 +25,10 @@ type host struct {
 	onLine  uint8  // its place in the household
 	noUDP   bool
 	noTCPIn bool
+	metered bool
 	reach   netmodel.Reach
 	router  netmodel.Router
+	use     *lineUse // of its line; nil unless the upload is accounted for
 	rivalry *rivalry // nil unless an upload has competed on its line
 
 	household []*host // of the first host on a line: all that are on it, in the order in which they came

@@ -57,7 +57,10 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave", "link-servers-lost", "million", "nat-rush"}
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
-var targets = []string{"crowd", "crowd-machines", "public"}
+var targets = []string{
+	"crowd", "crowd-machines", "public", "wifi-crowd", "wifi-crowd-small", "wifi-alert", "phone-alert", "audience-triples", "everybody-reloads",
+	"origin-line-drops", "origin-returns", "takeover-when-full", "region-cut-off", "hidden-origin",
+}
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte

@@ -53,10 +53,11 @@ func (a *letter) before(b *letter) bool {
 // An event is a packet on its way, or else an act.
 type event struct {
 	act      func()
-	letters  uint8  // that have yet to be played
-	onLAN    bool   // it came from a host on the same line
-	onLine   uint8  // whose it is: a place in the household of the line's first host
-	port     uint16 // that the receiver's router passed it to
+	letters  uint8         // that have yet to be played
+	onLAN    bool          // it came from a host on the same line
+	onLine   uint8         // whose it is: a place in the household of the line's first host
+	role     netmodel.Role // the sender's
+	port     uint16        // that the receiver's router passed it to
 	from, to netmodel.Endpoint
 	reach    netmodel.Reach
 	spacing  time.Duration // between the datagrams of a train

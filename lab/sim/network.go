@@ -53,6 +53,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if !ok {
 		return
 	}
+	from.learns(p.Addr)
 	if !t.link.TakesTrains() && p.Datagrams() > 1 {
 		for i := range p.Datagrams() {
 			h.transmit(from, new(p.Cut(i, 1)))
@@ -77,9 +78,10 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if passed < count {
 		size, lastAt = passed*fullSize, train.At(passed-1)
 	}
-	if !t.onLAN || wire.IsIndoors(p.Addr) { // the overhead is reckoned over all that is played
-		h.account(p, passed, size+passed*extra, lastAt)
-		h.shard.worker.bytes.add(p, passed, size+passed*extra, extra)
+	h.account(&t, p, passed, size+passed*extra, lastAt)
+	h.shard.worker.bytes.add(p, passed, size+passed*extra, extra)
+	if !t.onLAN {
+		h.use.sent(p, passed, size+passed*extra, extra)
 	}
 	if passed == 0 || !h.route(&t, uint16(firstPort+from.seat)) {
 		return
@@ -127,6 +129,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 // address says where a new event comes from and goes to.
 func (h *host) address(t *trip, e *event) {
 	e.onLAN, e.onLine, e.from, e.to, e.reach, e.packet.Addr = t.onLAN, t.far.onLine, t.from, t.to, h.reach, t.from.AddrPort()
+	e.role = h.router.Role
 }
 
 // post sends on a run of an event, which leaves the host's link at a time.
@@ -166,23 +169,29 @@ func (h *host) transmitDatagram(from uint16, addr netip.AddrPort, d *quicmodel.D
 	return size, left, sent && !t.onLAN
 }
 
-// account counts the datagrams of a packet that the uplink carried, by a time.
-func (h *host) account(p *wire.Packet, passed, size int, at time.Duration) {
+// account counts the datagrams of a packet that the uplink or the LAN carried, by a time.
+// The LAN's count towards the overhead, since that is reckoned over all that is played.
+func (h *host) account(t *trip, p *wire.Packet, passed, size int, at time.Duration) {
 	work, bytes := &h.shard.worker.work, int64(size)
-	work.Packets++
-	work.Datagrams += int64(p.Datagrams())
-	work.QueueDrops += int64(p.Datagrams() - passed)
-	if p.Msg == nil {
-		work.StreamBytes += bytes
-	} else {
-		work.ControlBytes += bytes
+	if !t.onLAN || wire.IsIndoors(p.Addr) {
+		work.Packets++
+		work.Datagrams += int64(p.Datagrams())
+		work.QueueDrops += int64(p.Datagrams() - passed)
+		if p.Msg == nil {
+			work.StreamBytes += bytes
+		} else {
+			work.ControlBytes += bytes
+		}
 	}
 	if at < 0 || at >= h.sim.end {
 		return
 	}
+	if h.metered && p.Msg == nil && !t.onLAN {
+		h.shard.worker.meteredBytes += bytes
+	}
 	second := &h.shard.worker.traffic[at/time.Second]
 	second.Live += bytes
-	if h.id == check.OriginHost {
+	if h.id == check.OriginHost && (!t.onLAN || wire.IsIndoors(p.Addr)) {
 		second.Origin += bytes
 		if p.Msg != nil {
 			second.OriginControl += bytes
@@ -194,7 +203,7 @@ func (h *host) account(p *wire.Packet, passed, size int, at time.Duration) {
 // router and downlink.
 func (h *host) land(m *mailbox, l letter) {
 	e := l.event
-	ok := e.reach.Passes(h.reach)
+	ok := e.reach.Passes(h.reach) && (e.onLAN || e.role.Reaches(h.router.Role))
 	if ok {
 		var own netmodel.Endpoint
 		if own, ok = h.router.In(h.now, e.from, e.to); ok {
@@ -261,7 +270,9 @@ func (h *host) hand(l *letter) {
 		}
 	} else if seat := int(e.port) - firstPort; seat >= 0 && seat < len(h.seats) && h.seats[seat] != nil {
 		packet := &h.shard.worker.packet
-		*packet = l.packet()
+		if *packet = l.packet(); packet.Msg == nil {
+			h.seats[seat].fedOnLAN[packet.Picture] = e.onLAN
+		}
 		h.seats[seat].receive(packet, l.size(0, int(l.datagrams)))
 	}
 	h.shard.worker.recycle(e)

@@ -36,13 +36,14 @@ type process struct {
 	id          check.ProcID
 	seat        int32
 
-	lan    lan
-	stream streamSecond
-	watch  invariant.Watch
-	small  *smallNode           // nil until it has been in that tree
-	room   [chunk.Pictures]bool // as the checker was last told
+	lan      lan
+	stream   streamSecond
+	watch    invariant.Watch
+	small    *smallNode           // nil until it has been in that tree
+	room     [chunk.Pictures]bool // as the checker was last told
+	fedOnLAN [chunk.Pictures]bool // the newest stream came from its own line
 
-	isOrigin, traced, paused, quitting, starved bool
+	isOrigin, isRelay, traced, paused, quitting, starved, knowsHiddenOrigin bool
 
 	identity   identity.ID
 	disk       *disk
@@ -150,6 +151,7 @@ func (p *process) deliver(packet *wire.Packet, size int) {
 	if p.traced {
 		p.tracePacket("<-", packet)
 	}
+	p.learnsFrom(packet)
 	if packet.Msg == nil {
 		p.countStream(packet, size)
 	}
@@ -330,6 +332,7 @@ func (p *process) Play(c *chunk.Chunk) {
 		return
 	}
 	index, size := p.host.sim.memo.identify(c)
+	p.countWatched(chunk.Full, size)
 	p.observe(check.Observation{Kind: check.SawChunk, Seq: c.Seq, Size: size, Index: index})
 	p.disk.played = max(p.disk.played, c.Seq)
 	p.observeParent() // the same identity may be a new process by now

@@ -27,7 +27,7 @@ import (
 	"umbra/lab/scenario"
 )
 
-// Options change how a run is made and watched. Workers, Trace, Progress and OwnsHeap do not change its result.
+// Options change how a run is made and watched. Workers, Trace, Progress, AccountForUpload and OwnsHeap do not change its result.
 type Options struct {
 	Workers int            // zero: one for each core
 	Tuning  *tuning.Values // nil: the product's
@@ -36,6 +36,8 @@ type Options struct {
 	DatagramTime time.Duration
 	// OnlyUDPIn names a crowd whose firewalls let in no TCP.
 	OnlyUDPIn string
+	// PhonesRelay makes each phone relay like any other browser, which umbra's page does not.
+	PhonesRelay bool
 	// AlterLine, if not nil, may change the line and the router of each host but the origin's, in each second. The checker is not told.
 	AlterLine func(at time.Duration, line *netmodel.Line, router *netmodel.Router)
 	Trace     *Trace
@@ -43,6 +45,8 @@ type Options struct {
 	Console func(tree.OriginStatus)
 	// Progress, if not nil, is told of each simulated second. It may call glance, which takes time in a large run.
 	Progress func(done time.Duration, glance func() check.Glance)
+	// AccountForUpload adds to the report where all the upload went. That asks every node for its status each second.
+	AccountForUpload bool
 	// Interrupt, once it is closed, ends the run at the next whole second. The report covers what was played.
 	Interrupt <-chan struct{}
 	// OwnsHeap says that the program does nothing else, so that the run may choose when garbage is collected.
@@ -66,6 +70,8 @@ type simulation struct {
 	key       ed25519.PrivateKey
 	memo      *memo
 	smallMemo *memo
+	upload    uploadAccount
+	hidden    [2]bool // by host: whether that origin is
 	engine
 	world
 	ledger
@@ -75,6 +81,7 @@ type simulation struct {
 func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.Report, error) {
 	s := &simulation{Options: options, scenario: sc, checker: check.New(sc), source: director.NewSource(sc)}
 	s.Workers = cmp.Or(s.Workers, runtime.GOMAXPROCS(0))
+	s.hidden = [2]bool{sc.Origin.Hidden, sc.Backup != nil && sc.Backup.Hidden}
 	s.key = s.privateKey(seedKey, 0)
 	s.memo = newMemo(s.key, chunk.Full, s.source)
 	s.smallMemo = newMemo(s.key, chunk.Small, director.NewSmallSource(s.scenario))
@@ -117,6 +124,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 				s.Progress(second, func() check.Glance { return s.checker.Glance(second) })
 			}
 			s.heedInterrupt(second + time.Second)
+			s.accountForSecond(second)
 			s.alterLines(second)
 			if second += time.Second; second%memoLife == 0 {
 				s.memo.clear()
@@ -192,9 +200,11 @@ func (s *simulation) finish() *report.Report {
 		addFields(&counters, w.counters)
 		addFields(&work, w.work)
 		bytes.add(&w.bytes)
+		totals.MeteredBytes += w.meteredBytes
 	}
 	totals.SourceBytes = work.SourceBytes
 	r := s.checker.Finish(totals)
+	r.Upload = s.upload.rows()
 	r.Extra = map[string]any{"counters": counters, "work": work, "bytes": bytes, "household": household}
 	return r
 }

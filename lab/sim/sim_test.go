@@ -77,7 +77,7 @@ func TestFaultsBite(t *testing.T) {
 	moved := func(r *report.Report) bool { return counters(r).Rescues > counters(calm).Rescues }
 	flooded := func(r *report.Report) bool { return work(r).QueueDrops > work(calm).QueueDrops }
 	for do, bit := range map[scenario.Action]func(*report.Report) bool{
-		scenario.Kill: moved, scenario.Vanish: moved, scenario.Wipe: moved, scenario.Rollback: moved, scenario.Pause: moved,
+		scenario.Kill: moved, scenario.Vanish: moved, scenario.Wipe: moved, scenario.Rollback: moved, scenario.Pause: moved, scenario.Lock: moved,
 		scenario.Partition: moved, scenario.Mute: moved, scenario.Withhold: moved, scenario.Throttle: flooded,
 		scenario.Quit:      func(r *report.Report) bool { return counters(r).Displaced > counters(calm).Displaced },
 		scenario.Readdress: func(r *report.Report) bool { return counters(r).Alarms > counters(calm).Alarms },

@@ -105,7 +105,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	if old := h.seats[spec.Seat]; old != nil {
 		old.exit()
 	}
-	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d, isOrigin: spec.IsOrigin()}
+	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d, isOrigin: spec.IsOrigin(), isRelay: spec.Kind == scenario.Relay}
 	p.watch = invariant.New(cmp.Or(s.Tuning, &tuning.Default))
 	p.watch.Is(self)
 	p.traced = s.Trace != nil && s.Trace.Process == p.id
@@ -121,6 +121,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 		if spec.Kind == scenario.Relay {
 			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
 		}
+		p.learns(slices.Concat(config.Origins, config.Entries)...)
 		p.fitCarrier(spec.Kind, &config)
 		p.fitLAN(&config)
 		p.viewer = pictures.NewViewer(p.now(), pictures.ViewerConfig{ViewerConfig: config, Small: smallPlayer{p}, SmallVerifier: s.smallMemo}, front{p})

@@ -23,11 +23,11 @@ func playAtFullSize(t *testing.T, name string) *report.Report {
 
 func TestTheWholeCrowdMeetsItsLimits(t *testing.T) {
 	r := playAtFullSize(t, "crowd")
-	seen := missesWithin(t, r, "room_used >= 0.7")
-	if r.RoomUsed < 0.8 {
+	seen := missesWithin(t, r, "room_used >= 0.84")
+	if r.RoomUsed < 0.96 {
 		seen = fmt.Errorf("only %.3f of the room was used", r.RoomUsed)
 	}
-	knownbug.Open(t, "In a crowd of 200,000 or more, over a fifth of the safe slots for the full picture go unused.", seen)
+	knownbug.Open(t, "In a crowd of 200,000 or more, some slots for the full picture go unused while viewers wait for it.", seen)
 }
 
 func TestTheWholePublicMeetsItsLimits(t *testing.T) {

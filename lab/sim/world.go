@@ -105,6 +105,7 @@ func (s *simulation) AddHost(spec director.Host) {
 	s.hostSpecs = append(s.hostSpecs, hostSpec{address: spec.Address})
 	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
 	h.noTCPIn = s.OnlyUDPIn != "" && spec.Crowd == s.OnlyUDPIn
+	h.metered = spec.Metered()
 	if h.noUDP = spec.NoUDP; wrappingOf(spec) > 0 {
 		s.wrappings = append(append(s.wrappings, make([]uint8, int(spec.ID)-len(s.wrappings))...), wrappingOf(spec))
 	}
@@ -114,7 +115,11 @@ func (s *simulation) AddHost(spec director.Host) {
 	first := s.host(spec.Line)
 	if first == h {
 		h.ownLine = netmodel.NewLine(s.actAt, spec.UploadMbps, spec.DownloadMbps, spec.Quality, s.seed64(seedLoss, int(spec.ID)))
+		if s.AccountForUpload {
+			h.use = new(lineUse)
+		}
 	}
+	h.use = first.use
 	h.line, h.shard, h.place, h.onLine = &first.ownLine, first.shard, first.place, uint8(len(first.household))
 	first.household = append(first.household, h)
 	s.farEnds = append(s.farEnds, farEnd{id: h.id, line: first.id, onLine: h.onLine, quality: h.quality, shared: spec.SharesAddress() && spec.Address == h.id})
@@ -160,7 +165,7 @@ func (s *simulation) Start(spec director.Process) {
 	s.onHost(spec.Host, func(h *host) { h.start(spec, self, d, origin) })
 }
 
-// Stop treats kill and vanish alike: a Node is told of no ICMP error.
+// Stop treats kill, vanish and lock alike: a Node is told of no ICMP error.
 func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 	if how == scenario.Wipe {
 		s.peers[spec.Peer] = peer{disk: new(disk)}
@@ -182,6 +187,9 @@ func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 		}
 	})
 }
+
+// Hide does nothing, because the tree does not ask whether its page is in view.
+func (*simulation) Hide(director.Process) {}
 
 func (s *simulation) Pause(spec director.Process, on bool) {
 	s.onProcess(spec, func(p *process) { p.pause(on) })
