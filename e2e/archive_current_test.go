@@ -17,10 +17,6 @@ func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed
 	const item = "east/lights/3.fits"
 	link, out := archiveCommand(t, 0, "link", o.origin.Link)[0].Link, filepath.Join(dir, "mirror")
 	o.origin.kill()
-	o.refused("may have more or newer items", "get", link, "--out", out)
-	o.expectFiles(os.DirFS(out), o.files)
-	o.refused("may have more or newer items", "get", link, "east/lights", "--out", out)
-	archiveText(t, "get", link, item, "--out", out)
 	archiveText(t, "get", link, "--out", out, "--accept-doubt")
 	// For all that these keepers know, others have a correction and a later file.
 	writeOld(t, filepath.Join(out, item), []byte("corrected"))
@@ -31,7 +27,7 @@ func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed
 	if refused.Run() == nil {
 		t.Error("rclone has synced")
 	}
-	o.refused("was kept", "get", link, "--out", out, "--replace")
+	o.refused("was kept", "get", link, "--out", out, "--replace", "--accept-doubt")
 	o.refused("unknown whether", "ls", link, "--name", "later")
 	const lost = "east/lights/0.fits"
 	must(t, os.Remove(filepath.Join(out, lost)))

@@ -136,7 +136,7 @@ func TestAResearcherFindsMirrorsAndVerifiesFramesWithTheOriginOff(t *testing.T) 
 	o.tool(mirror, "rclone", "copy", "--http-url", viewer.HTTP+"/archive/edition/"+published.SHA256+"/", ":http:", ".")
 	archiveText(t, "get", published.Link, "--out", fetched)
 	all, byWget := t.TempDir(), t.TempDir()
-	archiveText(t, "get", link, "--out", all)
+	archiveText(t, "get", link, "--out", all, "--accept-doubt")
 	o.tool(byWget, "wget", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=3", viewer.HTTP+o.folder())
 	for _, n := range append(o.keepers, viewer) {
 		n.kill()

@@ -50,7 +50,7 @@ func newArchiveExport() *cobra.Command {
 				if oneTelescope {
 					p.keepSentBy(telescope)
 				}
-				p.reportUnsureDates(want.from, want.to)
+				p.reportUnsureDates(want.times())
 				opt := chain.Options{Clocks: numbers.clocks, Tails: chain.TailsOf(p.items), Order: order, SeekRepeats: true, EverySender: oneTelescope}
 				whole, want := p.items, want.fromChunkStart(p.items, opt)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)

@@ -95,6 +95,14 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 	return inside, first, last
 }
 
+// times returns the span's ends as a filter has them, with zero for one that is open.
+func (s chunkSpan) times() (from, to int64) {
+	if s.to == math.MaxInt64 {
+		return s.from, 0
+	}
+	return s.from, s.to
+}
+
 // endsWithin reports whether the show is known to reach the span's end.
 func (s chunkSpan) endsWithin(show []catalogue.Item) bool {
 	return slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq >= s.last || it.Time > s.to })

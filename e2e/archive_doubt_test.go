@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -33,4 +34,12 @@ func TestAnExportAtWhichBrowsersStopFailsUnlessThatIsAccepted(t *testing.T) {
 	})
 	archiveCommand(t, 1, "export", origin.Link, "--out", filepath.Join(t.TempDir(), "show.mp4"))
 	archiveCommand(t, 0, "export", origin.Link, "--out", filepath.Join(t.TempDir(), "show.mp4"), "--accept-doubt")
+}
+
+func TestWithTheOriginOffGetGivesAFolderButCannotSayThatItIsWhole(t *testing.T) {
+	o, out := newObservatory(t), t.TempDir()
+	link := archiveCommand(t, 0, "link", o.origin.Link)[0].Link
+	o.origin.kill()
+	o.refused("may have more or newer items", "get", link, "east", "west", "--out", out)
+	o.expectFiles(os.DirFS(out), o.files)
 }
