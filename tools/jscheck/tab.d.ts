@@ -85,6 +85,11 @@ declare class Go {
 }
 
 interface Window {
+  /** Set once a page's modules have run. */
+  umbraStarted?: boolean;
+  /** Why they cannot, as guard.js found. */
+  umbraCannotStart?: string;
+  umbraFallBack?: () => void;
   /** The download that load.js has begun. It is null once it has been taken, or it is too late for one. */
   earlyNode?: { download: AbortController; answer: Promise<Response> } | null;
   ManagedMediaSource?: typeof MediaSource;

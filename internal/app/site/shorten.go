@@ -25,6 +25,9 @@ var (
 	heading   = regexp.MustCompile(`(?m)^ *//.*`)
 )
 
+// forOldBrowsers are the scripts that must run where the others cannot.
+var forOldBrowsers = []string{"guard.js", "fallback.js"}
+
 var loaders = map[string]esbuild.Loader{".js": esbuild.LoaderJS, ".css": esbuild.LoaderCSS}
 
 // shorten minifies the scripts and the styles.
@@ -40,8 +43,12 @@ func (f Files) shorten() (err error) {
 		if err != nil {
 			return fmt.Errorf("the sentences of %s: %w", name, err)
 		}
+		target := esbuild.ES2022
+		if slices.Contains(forOldBrowsers, name) {
+			target = esbuild.ES5
+		}
 		short := esbuild.Transform(string(text), esbuild.TransformOptions{
-			Loader: loader, Format: esbuild.FormatESModule, Target: esbuild.ES2022,
+			Loader: loader, Format: esbuild.FormatESModule, Target: target,
 			MinifyWhitespace: true, MinifyIdentifiers: true, MinifySyntax: true,
 		})
 		if len(short.Errors) > 0 {

@@ -50,7 +50,7 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 				t.Errorf("%s is in the site: %v", name, !want)
 			}
 		}
-		if regexp.MustCompile(`\w="/`).MatchString(page) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 3 {
+		if regexp.MustCompile(`\w="/`).MatchString(page) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 4 {
 			t.Errorf("the page has an absolute path, no origin or a stray tag:\n%s", page)
 		}
 	}

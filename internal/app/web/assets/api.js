@@ -19,6 +19,7 @@ export class Refusal extends Error {
  * @param {{body?: object, token?: string, headers?: Record<string, string>, timeoutMs?: number}} options a body makes it a POST
  */
 export async function send(path, { body, token, headers: given, timeoutMs = TIMEOUT_MS } = {}) {
+  self.umbraStarted = true; // for guard.js
   const headers = new Headers(given);
   if (body) headers.set("Content-Type", "application/json");
   if (token) headers.set("Authorization", `Bearer ${token}`);

@@ -7,7 +7,7 @@ import { followClock, wallNow } from "./origin-clock.js";
 import { Token } from "./token.js";
 
 /** It lasts only as long as the tab, because it can end the broadcast. */
-export const token = new Token(sessionStorage, () => (triedRun = undefined));
+export const token = new Token("sessionStorage", () => (triedRun = undefined));
 /** The origin's run for which the token was last tried. @type {string | undefined} */
 let triedRun;
 let stoodBy = false;

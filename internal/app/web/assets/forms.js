@@ -76,6 +76,7 @@ export function onConfirm(id, act) {
 
 /** Opens a dialog, and tells whether it was answered yes. @param {string} id */
 export async function confirmed(id) {
+  if (!self.HTMLDialogElement) return confirm(find(id, HTMLElement).querySelector("p")?.textContent ?? ""); // Safari before 15.4
   const dialog = find(id, HTMLDialogElement);
   // The dialog may open with a button under the pointer. The second click of a double click must not answer it.
   dialog.onclick = (event) => event.detail <= 1;
@@ -108,17 +109,17 @@ export function preset(field, text) {
   if (!typing) field.value = text;
 }
 
-// A button with data-copy copies the field that it names. Browsers give the
-// clipboard only to local or secure pages; elsewhere the text is left selected.
+// A button with data-copy copies the field that it names. Browsers give the clipboard
+// only to local or secure pages, and may refuse it. The text is then left selected.
 for (const button of document.querySelectorAll("button[data-copy]")) {
   button.addEventListener("click", async () => {
     const field = find(button.getAttribute("data-copy") ?? "", HTMLInputElement);
-    if (!navigator.clipboard) {
+    try {
+      await navigator.clipboard.writeText(field.value);
+    } catch {
       field.type = "text";
-      field.select();
-      return;
+      return field.select();
     }
-    await navigator.clipboard.writeText(field.value);
     button.replaceChildren(make("span", {}, "Copied"));
     setTimeout(() => button.replaceChildren(make("span", {}, "Copy")), 1500);
   });

@@ -4,6 +4,7 @@
 // A sentence that a file lacks stays in English.
 
 import { SPOKEN, translateWith, write } from "./dom.js";
+import { recall, remember } from "./memory.js";
 
 /** @typedef {{credit: string, direction?: string, sentences: Record<string, string>}} Language */
 
@@ -20,15 +21,11 @@ const LANGUAGES = {
 /** The language that an address of this tab has asked for, so that it holds on the next page too. */
 function chosen() {
   const asked = new URLSearchParams(location.search).get("lang");
-  try {
-    if (asked) sessionStorage.setItem("umbra-language", asked);
-    return sessionStorage.getItem("umbra-language");
-  } catch {
-    return asked; // the browser denies storage to a page in another site's frame
-  }
+  if (asked) remember("sessionStorage", "umbra-language", asked);
+  return recall("sessionStorage", "umbra-language");
 }
 
-const wanted = [chosen() ?? "", ...navigator.languages].map((tag) => tag.split("-")[0].toLowerCase());
+const wanted = [chosen(), ...navigator.languages].map((tag) => tag.split("-")[0].toLowerCase());
 const code = wanted.find((tag) => tag === "en" || Object.hasOwn(LANGUAGES, tag)) ?? "en";
 
 const PART = /\{(?:name)?\}/g;

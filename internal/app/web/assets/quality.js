@@ -9,6 +9,7 @@ const WHY_SMALL = {
   "slow-line": "This is the small picture, because your connection is too slow for the full one.",
   "lost-place": "This is the small picture, because the full one stopped coming. It changes back by itself.",
   "saving-data": "This is the small picture, because you chose to save data.",
+  "changing": "Changing to the full picture.",
 };
 
 /** How long the page says why the switch has not worked. */

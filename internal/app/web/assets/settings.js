@@ -15,7 +15,7 @@ const SEEN_AS_VIEWER = "The broadcaster, the peers that you connect to, and join
 const SEEN_AS_KEEPER = "Anyone with the link can see your internet address, how much you lend and when you are online. The address can stay in the archive's list, in links and in receipts for good. umbra sends no name.";
 
 /** The browser remembers it, so that the owner's bookmark of the plain address has the settings too. */
-export const token = new Token(localStorage);
+export const token = new Token("localStorage");
 
 /** Changes a setting. @param {string} name @param {object} body */
 export const control = (name, body) => request(`/control/${name}`, { body, token: token.value });

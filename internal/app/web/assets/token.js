@@ -2,6 +2,7 @@
 // token after the #, which browsers never send.
 
 import { request } from "./api.js";
+import { recall, remember } from "./memory.js";
 
 /** Finds the token in what was typed or pasted: the token itself, or an address that holds it. @param {string} text */
 const tokenIn = (text) => /[#&]token=([^&\s]+)/.exec(text)?.[1] ?? text.trim();
@@ -13,7 +14,7 @@ export class Token {
   #storage;
 
   /**
-   * @param {Storage} storage where it is remembered
+   * @param {import("./memory.js").StorageName} storage where it is remembered
    * @param {() => void} [onNew] called when the address has brought another token
    */
   constructor(storage, onNew) {
@@ -24,18 +25,18 @@ export class Token {
   }
 
   get value() {
-    return this.#storage.getItem(Token.#KEY) ?? "";
+    return recall(this.#storage, Token.#KEY);
   }
 
   forget() {
-    this.#storage.removeItem(Token.#KEY);
+    remember(this.#storage, Token.#KEY, "");
   }
 
   /** Asks umbra about a token, and keeps it if it is the right one. @param {string} text a token, or an address with one */
   async try(text) {
     const token = tokenIn(text);
     const accepted = /^[!-~]+$/.test(token) && !!(await request("/status", { token })).can_control;
-    if (accepted) this.#storage.setItem(Token.#KEY, token);
+    if (accepted) remember(this.#storage, Token.#KEY, token);
     return accepted;
   }
 
@@ -44,7 +45,7 @@ export class Token {
     const given = new URLSearchParams(location.hash.slice(1)).get("token");
     if (!given || !/^[!-~]+$/.test(given)) return false;
     history.replaceState(null, "", location.pathname + location.search);
-    if (!this.value) this.#storage.setItem(Token.#KEY, given);
+    if (!this.value) remember(this.#storage, Token.#KEY, given);
     // Anybody can send a link with a wrong token, so only umbra's word replaces the one that is kept.
     while (this.value !== given) {
       const accepted = await this.try(given).catch(() => new Promise((later) => setTimeout(later, RETRY_MS)));

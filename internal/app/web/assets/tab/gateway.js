@@ -10,6 +10,8 @@ const STOPPED_AFTER = 3;
 /** While it is stopped, the playlist is read after every so many looks. */
 const ASK_EVERY = 4;
 const ASK_TIMEOUT_MS = 10000;
+/** Small segments make a line look slow. After the user has stopped saving data, hls.js has had its try by this time. */
+const MEASURED_MS = 15000;
 /** An umbra gateway has these playlists beside the full picture's. */
 const [BOTH, SMALL] = ["live-both.m3u8", "live-small.m3u8"];
 
@@ -57,6 +59,9 @@ function limitLevels(hls) {
   Object.defineProperty(hls, "autoLevelCapping", { get: () => (!saving.on && canTakeFull() ? ANY : ONLY_SMALL), set() {} });
 }
 
+/** Whether hls.js has measured too little to move up to the full picture. @param {Hls} hls */
+const isTooSlow = ({ bandwidthEstimate, config, levels }) => bandwidthEstimate * config.abrBandWidthUpFactor < levels[levels.length - 1].bitrate;
+
 /**
  * Has hls.js skip ahead when it has fallen behind, but not at a takeover. The segments' numbers leap there,
  * and until it has loaded one of them hls.js takes the playlist to be hours ahead.
@@ -83,7 +88,12 @@ export class GatewayPicture extends Picture {
   /** Whether the last segment was of the small picture. */
   #loadedSmall = false;
   /** A browser's own player cannot be told which picture to take, so it gets another playlist. */
-  #followSaving = () => this.hls || this.#loadAfresh();
+  #followSaving = () => {
+    this.#choseAtMs = performance.now();
+    if (!this.hls) this.#loadAfresh();
+  };
+  /** When the user last chose whether to save data. */
+  #choseAtMs = -Infinity;
 
   /** @param {HTMLVideoElement} video @param {string} playlist */
   constructor(video, playlist) {
@@ -117,7 +127,7 @@ export class GatewayPicture extends Picture {
     const { hls } = this;
     const small = this.#hasSmall && (hls ? !!hls.levels[hls.currentLevel]?.uri.includes(SMALL) : saving.on);
     const known = this.working && (!!hls || small); // a browser's own player does not tell which it has chosen
-    const why = saving.on ? "saving-data" : "slow-line";
+    const why = saving.on ? "saving-data" : hls && isTooSlow(hls) && performance.now() - this.#choseAtMs > MEASURED_MS ? "slow-line" : "changing";
     return { picture: small ? "small" : "full", why: small && known ? why : undefined, state: known ? "live" : "joining", small_offered: this.#hasSmall, saves_data: saving.on };
   }
 

@@ -1,7 +1,7 @@
 // The live show in a page that runs umbra itself.
 
 import { serveConnections } from "./connections.js";
-import { recall, remember } from "./memory.js";
+import { recall, remember } from "../memory.js";
 import { Node } from "./node.js";
 import { Relaying } from "./relaying.js";
 import { saving } from "./saving.js";

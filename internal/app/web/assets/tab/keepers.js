@@ -18,7 +18,7 @@ const MAX_REFUSALS = 3;
 const MAX_KNOWN = 256;
 /** The largest chunk with its entry. */
 const MAX_ANSWER_BYTES = 17 << 20;
-const [ANSWERED, UNAVAILABLE] = [0, 1];
+const [ANSWERED, UNAVAILABLE, BUSY] = [0, 1, 2];
 
 /** One keeper's channel. Its answers come in the order of the requests. */
 class Keeper {
@@ -124,6 +124,10 @@ export class Keepers {
   #overTCP = false;
   /** The keepers that have answered askAnother. @type {Set<string>} */
   #listers = new Set();
+  /** The addresses that were named as keepers'. A guide that keeps nothing also says that it is busy. @type {Set<string>} */
+  #named = new Set();
+  /** The keepers that were busy when they were last tried. @type {Set<string>} */
+  #busy = new Set();
 
   /**
    * @param {string[]} addresses
@@ -146,7 +150,7 @@ export class Keepers {
     const refused = new Set();
     const began = performance.now();
     for (let keeper; refused.size < Math.max(MAX_REFUSALS, this.#listers.size) && (keeper = await this.#pick(refused, began, WANTED)); ) {
-      const answer = await keeper.ask(request);
+      const answer = await this.#askOne(keeper, request);
       if (answer?.[0] === ANSWERED) return { body: answer.subarray(1), from: keeper.address };
       if (answer?.[0] === UNAVAILABLE) refused.add(keeper.address);
       else keeper.close();
@@ -165,7 +169,7 @@ export class Keepers {
     for (let keeper; (keeper = await this.#pick(asked, began, Math.max(1, wanted - asked.size))); ) {
       if (asked.has(keeper.address)) continue; // another call took it meanwhile
       asked.add(keeper.address);
-      const answer = await keeper.ask(request);
+      const answer = await this.#askOne(keeper, request);
       if (answer?.[0] === ANSWERED) {
         this.#listers.add(keeper.address);
         return { body: answer.subarray(1), from: keeper.address };
@@ -173,6 +177,19 @@ export class Keepers {
       if (answer?.[0] !== UNAVAILABLE) keeper.close();
     }
     return undefined;
+  }
+
+  /** Whether some keeper answers, but serves as many pages as it can. */
+  get areBusy() {
+    return [...this.#busy].some((address) => this.#named.has(address));
+  }
+
+  /** @param {Keeper} keeper @param {string} request */
+  async #askOne(keeper, request) {
+    const answer = await keeper.ask(request);
+    if (answer?.[0] === BUSY) this.#busy.add(keeper.address);
+    else if (answer) this.#busy.delete(keeper.address);
+    return answer;
   }
 
   /** Never uses a keeper again, because it has lied. @param {string} address */
@@ -186,6 +203,7 @@ export class Keepers {
     for (const address of addresses) {
       // The times are all in the past, and put the keepers in a random order.
       if (!this.#known.has(address) && this.#known.size < MAX_KNOWN) this.#known.set(address, -before - Math.random());
+      if (before && this.#known.has(address)) this.#named.add(address);
     }
   }
 
@@ -220,6 +238,7 @@ export class Keepers {
         this.#askForOthers(keeper);
       } else {
         this.#keepers = this.#keepers.filter((other) => other !== keeper);
+        if (openedAt === Infinity) this.#busy.delete(address);
         // A keeper hangs up on a page that is paused, and may then be used again at once.
         this.#known.set(address, performance.now() + (performance.now() - openedAt > REST_MS ? 0 : REST_MS));
       }

@@ -1,7 +1,7 @@
 // Starts the node's download, and gets the page's scripts and styles loaded after a first try has failed. It stands in the page itself, before them.
 
 {
-  const FILES = "script[type=module], link[rel=stylesheet]";
+  const FILES = "script[src], link[rel=stylesheet]";
   const LONGEST_PAUSE_S = 30;
   let recovering = false;
 
@@ -44,8 +44,9 @@
     self.earlyNode = { download, answer: fetch(new URL("tab/node.bin", target.href), { signal: download.signal, priority: "low" }).catch(() => Response.error()) };
   }, true);
 
+  // A page with no origin of its own cannot ask its host anything. guard.js says so.
   addEventListener("error", async ({ target }) => {
-    if (recovering || !(target instanceof Element) || !target.matches(FILES)) return;
+    if (recovering || self.origin === "null" || !(target instanceof Element) || !target.matches(FILES)) return;
     recovering = true;
     if (document.readyState === "loading") await new Promise((parsed) => addEventListener("DOMContentLoaded", parsed));
     if (await enterFolder()) recovering = false;

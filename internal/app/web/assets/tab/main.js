@@ -11,7 +11,7 @@ import { hasAddress } from "./address.js";
 import { FedPicture } from "./fed.js";
 import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
-import { recall, remember } from "./memory.js";
+import { recall, remember } from "../memory.js";
 import { DELAYED, missingFeature, startAnew } from "./node.js";
 import { saving } from "./saving.js";
 import { keepAwake } from "./wake.js";
@@ -112,13 +112,31 @@ function leaveGateway() {
 
 /** Says why umbra cannot run here. @param {string} why */
 function giveUp(why) {
-  if (broadcast.gateway && picture.decodable && !replaying) return useGateway(() => why);
+  if (broadcast.gateway && picture.decodable && !replaying) useGateway(() => why);
+  else cannotPlay(why);
+}
+
+/** @param {string} why */
+function cannotPlay(why) {
   view.describe = () => ({ label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} ${USE_THE_PROGRAM}` });
   show({ part: false, trust: false });
   showStage(null, []);
 }
 
+/** Whether the host's policy has stopped the page. The node may go on, and is no longer heeded. */
+let forbidden = false;
+
+/** @param {string} directive */
+function forbid(directive) {
+  if (forbidden) return;
+  forbidden = true;
+  const why = `The security policy of this page's host forbids something that it needs: ${directive}.`;
+  if (directive === "worker-src") giveUp(why);
+  else cannotPlay(why); // the gateway's player needs the same
+}
+
 function delay() {
+  if (forbidden) return;
   if (broadcast.gateway) return useGateway(() => `${DELAYED.title}.`);
   view.describe = () => DELAYED;
   showStage(null, []);
@@ -186,7 +204,7 @@ function watchLive() {
   let started = false;
   join(broadcast, picture, (status) => {
     started = true;
-    follow(asShown(status));
+    if (!forbidden) follow(asShown(status));
   }, giveUp, delay);
   setTimeout(() => {
     overdue = true;
@@ -203,6 +221,7 @@ async function replay() {
   showStage(null, []);
 }
 
+if (self.umbraCannotStart) await new Promise(() => {}); // fallback.js has the page
 document.documentElement.classList.toggle("embedded", self !== top);
 if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
@@ -217,7 +236,13 @@ offer("link", broadcast.link);
 offer("address", location.href);
 keepAwake(video);
 showTrust(true);
+// The host's own policy comes on top of the page's. What that forbids would pass for a failed download, or for video that cannot be played.
+addEventListener("securitypolicyviolation", ({ disposition, effectiveDirective, blockedURI }) => {
+  const needed = /^(worker|connect|media)-src/.test(effectiveDirective) && (blockedURI.startsWith("blob") || blockedURI.startsWith(location.origin));
+  if (disposition === "enforce" && needed) forbid(effectiveDirective);
+});
 const obstacle = picture.decodable ? missingFeature() : NO_H264;
 if (obstacle) giveUp(obstacle);
 else if (replaying) replay();
 else watchLive();
+self.umbraStarted = true;

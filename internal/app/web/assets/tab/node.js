@@ -9,11 +9,13 @@ export const DELAYED = { label: "Loading", tone: "degraded", title: "This page h
 
 /** Names what this browser lacks to run umbra, if anything. */
 export function missingFeature() {
-  if (!self.RTCPeerConnection) return "This browser has WebRTC switched off, or does not have it.";
+  try {
+    new RTCPeerConnection().close(); // an extension or a policy may leave it there, and refuse its use
+  } catch {
+    return "This browser has WebRTC switched off, or does not have it.";
+  }
   if (!self.WebAssembly) return "This browser has WebAssembly switched off, or does not have it.";
   if (!self.MediaSource && !self.ManagedMediaSource) return "This browser cannot play video that a page puts together. An iPhone needs iOS 17.1 or later.";
-  if (!Array.prototype.findLast) return "This browser is too old.";
-  if (location.protocol === "file:") return "The page was opened as a file, and must come from a web server.";
   return "";
 }
 
@@ -80,7 +82,12 @@ async function isSuperseded() {
 /** @returns {Promise<Worker>} once its scripts have loaded */
 function loadWorker() {
   return new Promise((loaded, failed) => {
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    let worker;
+    try {
+      worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    } catch (error) {
+      throw new Unusable(String(error));
+    }
     worker.onmessage = () => loaded(worker);
     worker.onerror = ({ message }) => {
       worker.terminate();

@@ -2,7 +2,7 @@
 
 import { find, show, write } from "../dom.js";
 import { mbps, plural } from "../format.js";
-import { recall, remember } from "./memory.js";
+import { recall, remember } from "../memory.js";
 import { saving } from "./saving.js";
 
 const CHOICE = "umbra-relay";
@@ -26,7 +26,7 @@ export class Relaying {
       onChange(this.on);
       this.show(this.#status);
     };
-    navigator.connection?.addEventListener("change", changed);
+    navigator.connection?.addEventListener?.("change", changed);
     saving.addEventListener("change", changed);
     find("relaying-switch", HTMLButtonElement).addEventListener("click", () => {
       this.#allowed = !this.#allowed;

@@ -8,7 +8,7 @@ import { Screen } from "../screen.js";
 import { followHeadings } from "./headings.js";
 import { Keepers } from "./keepers.js";
 import { DELAYED, Node, pause } from "./node.js";
-import { survey } from "./show.js";
+import { survey, whyUnanswered } from "./show.js";
 import { VideoSource } from "./source.js";
 
 /** How far past the playhead the video is filled, and how much is kept behind it. */
@@ -20,6 +20,8 @@ const RETRY_MS = 2000;
 const LOOK_EVERY_MS = 250;
 /** The video is told of its end when it has only this much left. */
 const NEAR_END_S = 1;
+/** A moment that the list does not reach is waited for this long, since the archive is some seconds behind the show. */
+const AWAITED_MS = 8000;
 /** A video rounds the position that it is given. */
 const SAME_TIME_S = 0.01;
 
@@ -29,12 +31,17 @@ const LEFT_OUT = { code: "left-out", severity: "degraded" };
 const AIR_UNKNOWN = { code: "air-unknown", severity: "degraded" };
 /** @type {Warning} */
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
+/** @type {Warning} */
+const NOT_THERE = { code: "not-there", severity: "degraded", text: "The archive does not have that moment. The replay has gone to the last one that it has." };
 const AT_THE_END = "This is all that can be fetched now. If more comes, the replay goes on.";
 
 /** @param {import("./show.js").Show | undefined} show @param {number} atMs */
 const chunkAt = (show, atMs) => show?.chunks.findLast(({ timeMs }) => timeMs <= atMs);
 /** @param {import("./show.js").Show} show @param {number} atMs */
 const positionAt = (show, atMs) => chunkAt(show, atMs)?.positionS ?? 0;
+
+/** Whether a show ends before a time. @param {import("./show.js").Show} show @param {number} atMs */
+const endsBefore = ({ chunks }, atMs) => !(atMs < (chunks.at(-1)?.timeMs ?? NaN) + 1000);
 
 export class Replay extends Screen {
   #node;
@@ -48,6 +55,14 @@ export class Replay extends Screen {
   #source;
   /** Where the decoder is to start anew, if anywhere. @type {number | undefined} */
   #jumpToS = 0;
+  /** Where the video stood at the last jump. If it stands elsewhere, the user has chosen again. */
+  #stoodAtS = 0;
+  /** A moment that was chosen, while the list is read again for it. @type {{atMs: number, untilMs: number} | undefined} */
+  #wanted;
+  /** Where the page itself last moved the video to. */
+  #movedToS = -1;
+  /** Whether the last moment that was chosen lies beyond the show's end. */
+  #fellShort = false;
   /** The index of the next chunk, and where the last one begins. The video may not get past that without the next, which has a long exposure's sound. */
   #next = 0;
   #newestS = 0;
@@ -88,7 +103,9 @@ export class Replay extends Screen {
     video.addEventListener("seeking", () => {
       const { buffered, currentTime } = video;
       const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);
-      if (!held) this.#jumpToS = currentTime;
+      // During a jump, what the video holds is about to go.
+      if (!held || this.#jumpToS !== undefined || Number.isNaN(this.#offsetS)) this.#jumpToS = currentTime;
+      if (Math.abs(currentTime - this.#movedToS) > SAME_TIME_S) [this.#wanted, this.#fellShort] = [undefined, false];
       this.#noteEnd(false);
     });
     video.addEventListener("ended", () => this.#noteEnd(true));
@@ -105,7 +122,7 @@ export class Replay extends Screen {
       if (!this.#show?.chunks.length) this.#unanswered = !show;
       this.#better = show ?? this.#better;
       this.#wake();
-    }, () => this.#next === this.#show?.chunks.length);
+    }, () => this.#next === this.#show?.chunks.length, () => !!this.#wanted);
     followHeadings(this.#keepers, this.#node, live);
     this.#run();
   }
@@ -119,8 +136,9 @@ export class Replay extends Screen {
     const label = "Replay";
     if (this.#delayed) return DELAYED;
     if (this.#unanswered && this.video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA) {
-      return { label, tone: "degraded", title: "No keeper answers", detail: "The show is kept on volunteers' computers, and none of those known to this page can give it now. The page keeps trying." };
+      return { label, tone: "degraded", ...whyUnanswered(this.#keepers) };
     }
+    if (this.#wanted) return { label, tone: "notice", title: "Going to that moment", detail: "Asking the keepers…" };
     if (this.#show?.chunks.length === 0) {
       const { unavailable, mayBeShort, coverage } = this.#show;
       const none = mayBeShort ? "The keepers that answer list nothing of the show. The page keeps trying." : "Nothing of the show has been archived.";
@@ -132,6 +150,7 @@ export class Replay extends Screen {
   async #run() {
     for (;;) {
       if (this.#better) this.#adopt(this.#better);
+      this.#goToWanted();
       const chunks = this.#show?.chunks ?? [];
       if (this.failed) this.#passFailure(chunks);
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
@@ -147,6 +166,7 @@ export class Replay extends Screen {
     if (!this.#source || played.some(({ name }, i) => show.chunks[i]?.name !== name)) {
       const atMs = this.#source ? this.playheadMs : askedTimeMs();
       this.#jumpToS = positionAt(show, atMs);
+      if (!this.#show?.chunks.length && atMs && show.chunks.length && endsBefore(show, atMs)) this.#want(atMs);
     }
     [this.#show, this.#better] = [show, undefined];
     this.#source?.lengthen(show.lengthS);
@@ -167,6 +187,7 @@ export class Replay extends Screen {
   #jump(chunks, toS) {
     this.#next = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
     [this.#jumpToS, this.#newestS, this.#offsetS, this.#endS, this.#passedEndS] = [undefined, 0, NaN, NaN, NaN];
+    this.#stoodAtS = this.video.currentTime;
     this.#asked.clear();
     this.#source?.clear();
     this.#node.send({ kind: "restart" });
@@ -207,7 +228,8 @@ export class Replay extends Screen {
     if (Number.isNaN(this.#offsetS)) {
       const positionS = this.#show?.chunks[this.#next].positionS ?? 0;
       this.#offsetS = positionS - segment.startS;
-      if (video.currentTime < positionS && this.#jumpToS === undefined) video.currentTime = positionS;
+      const chosenAgain = this.#jumpToS !== undefined || video.seeking && video.currentTime !== this.#stoodAtS;
+      if (video.currentTime < positionS && !chosenAgain) video.currentTime = this.#movedToS = positionS;
     }
     if (this.#endS) [this.#passedEndS, this.#endS] = [this.#endS, NaN];
     this.#newestS = segment.startS + this.#offsetS;
@@ -229,16 +251,30 @@ export class Replay extends Screen {
     this.failed ||= failed;
     if (!(bufferedEnd(video) > this.#passedEndS + SAME_TIME_S)) return;
     const stopped = this.#awaitsMore || video.ended;
-    video.currentTime = Math.min(video.currentTime, this.#passedEndS) + SAME_TIME_S;
+    video.currentTime = this.#movedToS = Math.min(video.currentTime, this.#passedEndS) + SAME_TIME_S;
     this.#passedEndS = NaN;
     if (stopped) this.start();
   }
 
   #goToMarker() {
     if (!this.#show || !askedTimeMs()) return;
-    const toS = positionAt(this.#show, askedTimeMs());
+    this.#want(askedTimeMs());
+    this.#goToWanted();
+  }
+
+  /** @param {number} atMs */
+  #want(atMs) {
+    this.#wanted = { atMs, untilMs: performance.now() + AWAITED_MS };
+  }
+
+  #goToWanted() {
+    const [show, wanted] = [this.#show, this.#wanted];
+    if (!show || !wanted || endsBefore(show, wanted.atMs) && performance.now() < wanted.untilMs) return;
+    [this.#wanted, this.#fellShort] = [undefined, show.chunks.length > 0 && endsBefore(show, wanted.atMs)];
+    this.#warn();
+    const toS = positionAt(show, wanted.atMs);
     if (!this.#source) return void (this.#jumpToS = toS);
-    this.video.currentTime = toS;
+    this.video.currentTime = this.#movedToS = toS;
     this.start(); // it may have ended
   }
 
@@ -255,6 +291,6 @@ export class Replay extends Screen {
     write({ "as-of": `${this.#awaitsMore && !mayBeShort ? AT_THE_END : ""} ${withUtcTimes(coverage)}`.trim() });
     const unsure = this.#show?.chunks.filter(({ maybeOffAir }) => maybeOffAir).length;
     const doubt = `For ${plural(unsure ?? 0, "second")} of the recording, nobody knows whether the show was on air. The replay may play too much there, or too little.`;
-    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...unsure ? [{ ...AIR_UNKNOWN, text: doubt }] : [], ...mayBeShort ? [MAY_BE_SHORT] : []]);
+    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...unsure ? [{ ...AIR_UNKNOWN, text: doubt }] : [], ...mayBeShort ? [MAY_BE_SHORT] : [], ...this.#fellShort ? [NOT_THERE] : []]);
   }
 }

@@ -1,7 +1,7 @@
 // Whether the user of this page wants to save data. Until they say, the browser's own setting decides.
 
 import { onSaveData } from "../quality.js";
-import { recall, remember } from "./memory.js";
+import { recall, remember } from "../memory.js";
 
 const CHOICE = "umbra-save-data";
 

@@ -13,6 +13,8 @@ const RETRY_MS = 2000;
 const RECHECK_MS = 15000;
 /** A replay that has come to the end of the list asks for more. It waits twice as long each time that there is none, up to this. */
 const LONGEST_WAIT_MS = 600000;
+const SHORTEST_WAIT_MS = 1000;
+const LOOK_EVERY_MS = 200;
 /** The time from one chunk to the next is its length, unless the stream broke there, or it is more than this. */
 const LONGEST_CHUNK_MS = 30000;
 
@@ -25,6 +27,11 @@ const LONGEST_CHUNK_MS = 30000;
  * @property {boolean} mayBeShort
  */
 
+/** Says why no keeper gives the show. @param {import("./keepers.js").Keepers} keepers */
+export const whyUnanswered = (keepers) => (keepers.areBusy
+  ? { title: "The keepers are busy", detail: "Those that answer serve as many viewers as they can. The page keeps trying." }
+  : { title: "No keeper answers", detail: "The show is kept on volunteers' computers, and none of those known to this page can give it now. The page keeps trying." });
+
 /**
  * Gives take each better show, until there is one that lacks no second and that nothing suggests to be short. It gives nothing if no keeper answers.
  * The show may still be going on, so it asks again whenever the replay has used all of it.
@@ -32,9 +39,16 @@ const LONGEST_CHUNK_MS = 30000;
  * @param {import("./node.js").Node} node
  * @param {(show: Show | undefined) => void} take
  * @param {() => boolean} isUsedUp
+ * @param {() => boolean} isWanted whether somebody waits for a moment that the show lacks, which cuts any pause short
  */
-export async function survey(keepers, node, take, isUsedUp) {
+export async function survey(keepers, node, take, isUsedUp, isWanted) {
   let [known, waitMs] = [0, RETRY_MS];
+  /** @param {number} ms @param {() => boolean} isOver */
+  const rest = async (ms, isOver = () => true) => {
+    const untilMs = performance.now() + ms;
+    await pause(SHORTEST_WAIT_MS);
+    while (!isWanted() && !(performance.now() >= untilMs && isOver())) await pause(LOOK_EVERY_MS);
+  };
   const read = () => readShow(keepers, node);
   for (;;) {
     /** @type {Set<string>} */
@@ -59,12 +73,11 @@ export async function survey(keepers, node, take, isUsedUp) {
     if (!show?.chunks.length) {
       await pause(RETRY_MS);
     } else if (show.mayBeShort || show.unavailable) {
-      await pause(RECHECK_MS);
+      await rest(RECHECK_MS);
     } else {
       waitMs = Math.min(2 * (show.chunks.length > known ? RETRY_MS : waitMs), LONGEST_WAIT_MS);
       known = show.chunks.length;
-      await pause(waitMs);
-      while (!isUsedUp()) await pause(RETRY_MS);
+      await rest(waitMs, isUsedUp);
     }
   }
 }
