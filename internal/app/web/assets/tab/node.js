@@ -10,7 +10,9 @@ export const DELAYED = { label: "Loading", tone: "degraded", title: "This page h
 /** Names what this browser lacks to run umbra, if anything. */
 export function missingFeature() {
   try {
-    new RTCPeerConnection().close(); // an extension or a policy may leave it there, and refuse its use
+    const trial = new RTCPeerConnection(); // an extension or a policy may leave it there, and refuse its use
+    trial.createDataChannel("");
+    trial.close();
   } catch {
     return "This browser has WebRTC switched off, or does not have it.";
   }
