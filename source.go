@@ -11,5 +11,5 @@ import "embed"
 //go:embed go.mod go.sum internal/app/tab/*.go internal/archive/archived/*[^t].go internal/archive/archived/checkpoint.go internal/archive/archived/list.go
 //go:embed internal/t*/*[^t].go internal/*/*[^s]t.go internal/*/*[^e]st.go internal/*/*[^t]est.go
 //go:embed internal/[bnpst]*/*/*[^t].go internal/[bnpst]*/*/*[^s]t.go internal/*/*/*[^e]st.go internal/*/*/*[^t]est.go
-//go:embed internal/net/*/*/*[^t].go
+//go:embed internal/[nt]*/*/*/*[^t].go internal/tree/*/*/*[^s]t.go internal/tree/*/*/*[^t]est.go
 var Source embed.FS
