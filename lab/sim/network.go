@@ -53,7 +53,6 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if !ok {
 		return
 	}
-	from.learns(p.Addr)
 	if !t.link.TakesTrains() && p.Datagrams() > 1 {
 		for i := range p.Datagrams() {
 			h.transmit(from, new(p.Cut(i, 1)))

@@ -302,6 +302,7 @@ func (p *process) Send(packet *wire.Packet) {
 	if p.traced {
 		p.tracePacket("->", packet)
 	}
+	p.learns(packet.Addr)
 	switch {
 	case wire.IsIndoors(packet.Addr):
 		p.lan.send(packet)
