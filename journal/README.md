@@ -121,6 +121,7 @@ describes the product as it is today.
 ## Testing
 
 - [The checker](checker.md)
+- [Measuring the tree truly, and comparing two builds](true-measures.md)
 - [Bounds on the simulator's excuses, and what they showed](bounds-on-the-simulators-excuses.md)
 - [What was fixed after the fifth release, and what was not](after-the-fifth-release.md)
 - [The second pass over the fifth release's bugs](second-pass-after-the-fifth-release.md)
