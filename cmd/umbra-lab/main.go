@@ -71,7 +71,7 @@ func addPlayFlags(cmd *cobra.Command) *playFlags {
 	f.Uint64Var(&p.seed, "seed", 0, "use this seed in place of the scenario's")
 	f.Float64Var(&p.scale, "scale", 1, "multiply every crowd's count")
 	f.BoolVar(&p.timeline, "timeline", false, "print a row for each 10 s")
-	f.BoolVar(&p.worst, "worst", false, "print the faults as played, and the worst losses and lags")
+	f.BoolVar(&p.worst, "worst", false, "print the faults as played, the worst losses and lags, and where the time went")
 	return p
 }
 
@@ -116,6 +116,7 @@ func (p *playFlags) finish(r *report.Report) error {
 	}
 	if p.worst {
 		r.WriteWorst(out)
+		r.WritePhases(out)
 	}
 	r.WriteUpload(out)
 	r.WriteSummary(out)

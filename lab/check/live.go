@@ -23,6 +23,7 @@ func (lv live) report(r *report.Report, viewers []viewer, traffic []Traffic) {
 	lv.reportTraffic(r, traffic)
 	lv.reportTree(r)
 	lv.reportMoves(r, viewers)
+	lv.reportPhases(r, viewers)
 }
 
 func (lv live) reportChunks(r *report.Report, t *tally) {

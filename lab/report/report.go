@@ -78,6 +78,7 @@ type Report struct {
 	Extra map[string]any `json:"extra,omitempty"`
 
 	Faults      []Fault      `json:"faults"`
+	Phases      []Phase      `json:"phases"`
 	WorstLosses []Loss       `json:"worst_losses"`
 	WorstLags   []Late       `json:"worst_lags"`
 	DepthUpload []UploadBand `json:"depth_by_upload"`
