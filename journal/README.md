@@ -9,6 +9,7 @@ describes the product as it is today.
 - [What umbra takes from earlier work](01-prior-work.md)
 - [The baseline that umbra is measured against](baseline.md)
 - [What breaks first at a million viewers](a-million.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The figures of the first release](first-release-figures.md)
 - [Protocol 3 beside the last release and the baseline](release-comparison.md)
 
