@@ -104,7 +104,7 @@ func (s *session) stash(p heldPicture) {
 
 // unstash is called once those pictures have been passed on.
 func (s *session) unstash() {
-	if s.stashed != "" && len(s.queue.frames) == 0 {
+	if s.stashed != "" && !s.queue.waits() {
 		s.in.switcher.leftovers.Unstash(s.stashed)
 		s.stashed = ""
 	}

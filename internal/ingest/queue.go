@@ -198,10 +198,13 @@ func (s *session) lookOn() {
 	}
 }
 
+// waits reports whether frames are waiting for the look to end.
+func (q *queue) waits() bool { return !q.over && !q.lead.began.IsZero() }
+
 // afterLook takes a frame in, at once or when the look is over.
 func (s *session) afterLook(take func()) {
 	q := &s.queue
-	if q.over || q.lead.began.IsZero() {
+	if !q.waits() {
 		take()
 		return
 	}

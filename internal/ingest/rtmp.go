@@ -108,7 +108,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	limited.R, limited.N = session.bytes, math.MaxInt64
 	err = session.readRTMP(func() (rtmp.Message, error) {
 		conn.SetWriteDeadline(time.Now().Add(idleLimit))
-		if session.turn.held.Load() || time.Since(session.pace.lastHeld) < repliesHeldFor {
+		if session.queue.waits() || session.turn.held.Load() || time.Since(session.pace.lastHeld) < repliesHeldFor {
 			defer replies.hold()()
 		} else {
 			replies.release()
