@@ -126,7 +126,7 @@ type originSource struct {
 
 func (originSource) Flowing(unit.Instant) bool                { return true }
 func (originSource) Late(unit.Instant) bool                   { return false }
-func (originSource) Lateness(unit.Instant) time.Duration      { return 0 }
+func (originSource) InHand(unit.Instant) time.Duration        { return playout.MostInHand }
 func (originSource) Behind(unit.Instant) bool                 { return false }
 func (originSource) CanServe(unit.Instant, *wire.Attach) bool { return true }
 func (originSource) Fallbacks() []wire.Offer                  { return nil }
@@ -344,7 +344,7 @@ func (o *Origin) SetKeepers(addrs []netip.AddrPort) { o.node.SetKeepers(addrs) }
 
 // Status implements Node.
 func (o *Origin) Status(now unit.Instant) Status {
-	s := o.status()
+	s := o.status(now)
 	s.State, s.OriginNow, s.Played = playout.SourceIdle, now, o.signed
 	if tip := o.store.Tip(); tip != nil && tip.Marks&chunk.Ended != 0 {
 		s.State = playout.Ended

@@ -4,14 +4,11 @@ import "time"
 
 // Holding joiners back while a viewer is falling behind. journal/late-viewers-first.md has the measurements.
 const (
-	// A viewer is falling behind when it trails the origin by FallingAfter, and by FallingBy more than it lately did at best.
-	// From FallingAnyway on it is, whatever it is used to.
-	FallingAfter  = 1500 * time.Millisecond
-	FallingBy     = 700 * time.Millisecond
-	FallingAnyway = 6 * time.Second
-	// What it is used to rises by a second in every UsedToAfter.
+	// A viewer is falling behind when its time in hand is Dipping, and FallingBy less than it lately was at best. Once that is Spent it is, whatever it is used to.
+	FallingBy = 700 * time.Millisecond
+	// What it is used to falls by a second in every UsedToAfter.
 	UsedToAfter = 3 * time.Second
-	// It tells the origin every TellLateEvery, for at most TellLateFor in a row unless it is FallingAnyway late and searching. Joiners wait until LateLasts after the last word.
+	// It tells the origin every TellLateEvery, for at most TellLateFor in a row unless its time is Spent and it is searching. Joiners wait until LateLasts after the last word.
 	TellLateEvery = 400 * time.Millisecond
 	TellLateFor   = 20 * time.Second
 	LateLasts     = 1500 * time.Millisecond
@@ -24,10 +21,9 @@ const (
 	SmallAudience = 200
 )
 
-// While room is short, a relay keeps its free slots from joiners without upload until LateChildLingers after one of its children was LateChild behind the origin.
+// While room is short, a relay keeps its free slots from joiners without upload until LateChildLingers after one of its children was Slipping.
 // It also lets no better peer displace a child. That holds in an audience of any size. A child's first LateChildAfter does not count, because it starts with a backlog.
 const (
-	LateChild        = 2200 * time.Millisecond
 	LateChildLingers = 5 * time.Second
 	LateChildAfter   = time.Second
 	// A child can be late for ever. So the slots are kept for at most LateChildKeepsAll, and not at all if its own line cannot carry the stream.

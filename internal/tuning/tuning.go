@@ -157,16 +157,8 @@ const (
 	// A late viewer that has gained nothing in SlowFor looks for a parent that is SlowLead ahead of it.
 	SlowFor  = 1500 * time.Millisecond
 	SlowLead = 800 * time.Millisecond
-	// A viewer that is TooLateToRelay takes no new children, because they could not play its chunks in time.
-	TooLateToRelay = 6 * time.Second
-	// A viewer that is FarBehind is in need, unless its own line is the cause.
-	FarBehind = 3 * time.Second
-	// Such a viewer keeps KeptForLate of its free slots from joiners.
+	// A viewer whose time in hand is Low keeps KeptForLate of its free slots from joiners.
 	KeptForLate = 2
-	// From TooLateForJoiners it offers them none, because their first chunk would take seconds to come.
-	TooLateForJoiners = 4 * time.Second
-	// After SkipAfter it also takes a parent that lacks some of what it lacks, and so loses chunks. Until then, others may have them.
-	SkipAfter = 5500 * time.Millisecond
 	// A viewer judges its own downlink over DownlinkInterval, which is longer than a keyframe's burst. After finding it full, it
 	// does not blame its parent for DownlinkFullFor. For DownlinkMemory it does not climb, and has new parents start at that rate.
 	DownlinkInterval = 400 * time.Millisecond
@@ -233,8 +225,6 @@ const (
 
 // Credit: feeding more children for a while than the upload carries, from the time that leaves have in hand. journal/credit.md has the measurements.
 const (
-	// A leaf may be let fall LeafLateness behind the origin. That leaves it the time to move before it loses a chunk.
-	LeafLateness = 4800 * time.Millisecond
 	// On a long path it keeps KeptTrips times the Distance more.
 	KeptTrips = 4
 	// A leaf waits at most LeafWait for its next slice, so it gives up at most MostLent of the stream's rate.

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 	"umbra/lab/invariant"
 )
@@ -111,7 +112,7 @@ func (c *Checker) fedBeside(relay, root, other *process, picture chunk.Picture, 
 
 // keptUp reports whether the picture was never so late within a span that the viewer was in need itself.
 func (t *track) keptUp(during span) bool {
-	const mostLag = tuning.FarBehind + time.Second
+	const mostLag = playout.MostInHand - tuning.Low + time.Second
 	if t.picture == chunk.Small { // a relay of it may play none of it
 		return true
 	}

@@ -48,13 +48,13 @@ func (cs *Children) measureMove(ch *child) {
 // once the tree has been full for a while, if its children have kept up and enough of them are leaves to bear a mistake.
 func (cs *Children) updateCredit(now unit.Instant, source Source) {
 	n := cs.node
-	cs.leafDelay = tuning.LeafLateness - source.Lateness(now)
+	cs.leafDelay = source.InHand(now) - tuning.EnoughToMove
 	if n.Small() {
 		cs.leafDelay -= smallTrails
 	} else if n.Twin != nil && n.Position.IsRoot() {
 		cs.leafDelay = min(cs.leafDelay, originLends)
 	}
-	cs.noteLateChild(now, source.Lateness(now))
+	cs.noteLateChild(now, source.InHand(now))
 	if !n.Wanted() || n.Position.IsRoot() || cs.backlogged(now) || source.Late(now) {
 		cs.steadySince = now
 	}

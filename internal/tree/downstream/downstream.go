@@ -27,8 +27,8 @@ type Source interface {
 	Late(now unit.Instant) bool
 	// Behind reports whether it arrives so late that a joiner here would have little time in hand.
 	Behind(now unit.Instant) bool
-	// Lateness returns the age of the newest slice.
-	Lateness(now unit.Instant) time.Duration
+	// InHand returns how much longer the node can wait for the next slice.
+	InHand(now unit.Instant) time.Duration
 	// Advertise returns how to reach the node, and whether it may offer its room to others.
 	Advertise(now unit.Instant) (self wire.Contact, hasRoom bool)
 	// CanServe reports whether the node has what the asker needs, now and from here on.

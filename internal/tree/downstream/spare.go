@@ -139,11 +139,11 @@ func (cs *Children) noteBacklog(now unit.Instant, among group) {
 	}
 }
 
-// noteLateChild looks for a child that trails the origin by much, whatever the cause. The node itself trails it by own.
+// noteLateChild looks for a child that is slipping, whatever the cause. own is the node's own time in hand.
 func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 	store := cs.node.Store
 	late := func(ch *child) bool {
-		return ch.counts() && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
+		return ch.counts() && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own-store.Behind(store.From(ch.out.Head())) < tuning.Slipping
 	}
 	// A large crowd that is not short has room elsewhere for a late child. When all of it is late, as under a sagging origin, nobody could join.
 	p := &cs.node.Position

@@ -155,17 +155,27 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 			}
 		}
 	}
-	if st.totals = t; st.source.Behind(now) {
-		// Its slots suit those who are as late. It offers joiners some too, because the whole tree may be this late.
-		if self.Free -= min(self.Free, tuning.KeptForLate); st.source.Lateness(now) > tuning.TooLateForJoiners {
-			self.Free = 0
-		}
-	}
+	st.totals, self.Free = t, st.permitsFor(now, self)
 	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
 		self.Permit = n.Permits.Batch(now)
 		st.Pool.Add(now, self, tuning.MaxPooled)
 		st.offeredAt, st.offeredFree = now, self.Free
 	}
+}
+
+// Permits returns for how many slots the node would issue permits now.
+func (st *Subtree) Permits(now unit.Instant) int { return int(st.permitsFor(now, st.SelfOffer(now))) }
+
+// permitsFor returns how many of the free slots in the node's own offer are for joiners. Those of a late node
+// suit viewers who are as late. It offers joiners some too, because the whole tree may be this late.
+func (st *Subtree) permitsFor(now unit.Instant, self wire.Offer) uint16 {
+	switch {
+	case !st.source.Behind(now):
+		return self.Free
+	case st.source.InHand(now) < tuning.NoPermits:
+		return 0
+	}
+	return self.Free - min(self.Free, tuning.KeptForLate)
 }
 
 // Promote starts the moves that would improve the subtree. If self is not nil, the node would itself climb, with that rank.

@@ -31,7 +31,7 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 	r := building.Reception{
 		Wanted: !u.node.Quitting && !u.declines(), Depends: u.standing.StandsIn, Played: u.player.Admitted(), Parent: u.parent.Last.ID, Indoors: wire.IsIndoors(u.parent.Last.Addr),
 		Flowing: u.parent.Flowing(now), Silent: l != nil && u.parent.Trouble == parent.Silent, Relays: u.down.Children.Len() > 0,
-		Healthy:  l != nil && u.parent.Trouble == parent.Healthy && now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter && u.player.Lateness(now) < tuning.TooLateToRelay,
+		Healthy:  l != nil && u.parent.Trouble == parent.Healthy && now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter && u.player.InHand(now) > tuning.Spent,
 		Strained: u.line.Shortfall.Choked > 0 || u.line.Shortfall.Full(), Late: u.parent.Late(now), Fitted: u.line.Shortfall.Carried > 2*tuning.LevelFor,
 		Choked: u.line.Shortfall.Choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged,
 		SlowLine: u.line.Shortfall.Proven() || u.state.Rests() && !u.rest.Forgone, HasSmall: u.HearsOfSmall(),

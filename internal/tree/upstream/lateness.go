@@ -6,13 +6,14 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
 
 // lateness puts viewers that are falling behind before joiners. Such a viewer tells the origin, long before it loses a chunk.
 // While the bulletin says so, a joiner that brings no room does not start to play, even if it has a slot already.
 type lateness struct {
-	usual  time.Duration // the least of late
+	used   time.Duration // the least of its time in hand that it has lately used up
 	seenAt unit.Instant
 	since  unit.Instant // zero unless the viewer is falling behind
 	toldAt unit.Instant
@@ -24,12 +25,12 @@ func (u *Upstream) tellLate(now unit.Instant) {
 	if !u.player.Admitted() {
 		return
 	}
-	late := u.player.Lateness(now)
-	l.usual, l.seenAt = min(late, l.usual+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
+	inHand := u.player.InHand(now)
+	l.used, l.seenAt = min(playout.MostInHand-inHand, l.used+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
 	switch {
-	case late > tuning.FallingAnyway && u.state.Searches() && !u.state.Rests():
+	case inHand < tuning.Spent && u.state.Searches() && !u.state.Rests():
 		l.since = now // TellLateFor does not run while the viewer is losing seconds for want of a parent
-	case late < min(max(tuning.FallingAfter, l.usual+tuning.FallingBy), tuning.FallingAnyway):
+	case inHand > max(min(tuning.Dipping, playout.MostInHand-l.used-tuning.FallingBy), tuning.Spent):
 		l.since = 0
 		return
 	case l.since == 0:

@@ -5,19 +5,12 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
-	"umbra/internal/tree/upstream/parent"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
 
-const (
-	// A viewer whose stream is choked is at risk once it is chokedEarly late, because that seldom mends, and befalls few at a time.
-	chokedEarly = time.Second
-	// One that is being fed is at risk if, at its present pace, it would be mostLate late within joinTakes.
-	mostLate  = 6 * time.Second
-	joinTakes = 3 * time.Second
-	// driftMemory is about the time over which that pace is averaged.
-	driftMemory = 1500 * time.Millisecond
-)
+// driftMemory is about the time over which a viewer averages the pace at which it gains or loses time.
+const driftMemory = 1500 * time.Millisecond
 
 // outlook follows whether the viewer is falling behind or catching up.
 type outlook struct {
@@ -25,18 +18,15 @@ type outlook struct {
 	at    unit.Instant
 }
 
-// expected takes the present lateness, and returns what it will be after joinTakes.
+// expected takes the present lateness, and returns what it will be once the viewer could have joined another tree.
 func (o *outlook) expected(now unit.Instant, late time.Duration, fed bool) time.Duration {
 	weight := min(1, now.Sub(o.at).Seconds()/driftMemory.Seconds())
 	if !fed {
 		weight = 1 // the next parent has a pace of its own
 	}
 	o.usual, o.at = o.usual+time.Duration(weight*float64(late-o.usual)), now
-	return late + (late-o.usual)*(joinTakes/driftMemory)
+	return late + (late-o.usual)*(tuning.EnoughToJoin/driftMemory)
 }
-
-// narrowLate is how late a viewer on a narrow line gets, while it is fed, before it turns to the small picture.
-const narrowLate = 7 * time.Second
 
 // FillsNarrowLine reports whether the viewer is fed over a downlink that has little room beside the stream, and is full.
 func (u *Upstream) FillsNarrowLine(now unit.Instant) bool {
@@ -54,28 +44,28 @@ func (u *Upstream) skipMargin() time.Duration {
 
 // AtRisk reports whether a viewer that has played may well lose a second that the origin has sent.
 func (u *Upstream) AtRisk(now unit.Instant) bool {
-	late := u.player.Lateness(now)
+	inHand := u.player.InHand(now)
 	fed := now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter
-	expected := u.outlook.expected(now, late, fed)
+	expected := playout.MostInHand - u.outlook.expected(now, u.player.Lateness(now), fed)
 	switch {
 	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.state.Rests():
 		return false
 	case u.state.Rests() || u.state.Pressed() && u.state.Intent() == wire.Need:
 		return true
 	case u.line.Shortfall.Suspect():
-		return late > chokedEarly
+		return inHand < tuning.ChokedRisk
 	case u.parent.Link == nil || u.finder.CutOff():
-		return late > parent.CutOffLate
+		return inHand < tuning.CutOffRisk
 	case fed && u.FillsNarrowLine(now): // the small picture would take the little that the line has to catch up with
-		return late > narrowLate
+		return inHand < tuning.NarrowRisk
 	case fed:
-		return late > parent.CutOffLate && expected > mostLate
+		return inHand < tuning.CutOffRisk && expected < tuning.Spent
 	case u.streamGoesOn(now):
-		return late > parent.FedLate
+		return inHand < tuning.EnoughToJoin
 	}
 	// The origin may have stopped, and then the whole audience is as late. So it is spread out, as its questions are.
 	share := float64(u.node.ID.Tag()%1024) / 1024
-	return late > parent.FedLate+time.Duration(share*float64(u.node.Position.Audience)/tuning.CrowdRate*float64(time.Second))
+	return inHand < tuning.EnoughToJoin-time.Duration(share*float64(u.node.Position.Audience)/tuning.CrowdRate*float64(time.Second))
 }
 
 // streamGoesOn reports whether there is any sign that the origin has signed slices which the viewer lacks.

@@ -4,6 +4,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/upstream/parent"
 	"umbra/internal/tuning"
 )
@@ -94,7 +95,7 @@ func (u *Upstream) onData(now unit.Instant, l *parent.Link, d *wire.Data) {
 		u.parent.Progressed(now)
 	}
 	if l != u.parent.Link {
-		sparesLine := l.Indoors() && store.Behind(slice) < tuning.FarBehind
+		sparesLine := l.Indoors() && playout.MostInHand-store.Behind(slice) > tuning.Low
 		u.finder.JudgeTrial(now, l, slice, progress || sparesLine)
 	}
 }

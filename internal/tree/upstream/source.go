@@ -18,7 +18,7 @@ func (u source) Flowing(now unit.Instant) bool { return u.parent.Flowing(now) }
 func (u source) Late(now unit.Instant) bool    { return u.parent.Late(now) }
 func (u source) Fallbacks() []wire.Offer       { return u.parent.Fallbacks.All() }
 
-func (u source) Lateness(now unit.Instant) time.Duration { return u.player.Lateness(now) }
+func (u source) InHand(now unit.Instant) time.Duration { return u.player.InHand(now) }
 
 func (u source) Congested(now unit.Instant) { u.Meter.UploadFailed(now) }
 
@@ -47,7 +47,7 @@ func (u source) Advertise(now unit.Instant) (wire.Contact, bool) {
 func (u source) takesJoiners(now unit.Instant) bool {
 	l, m := u.parent.Link, &u.parent
 	aboutToStart := l != nil && u.node.Store.Head() == 0 && l.Feed.Head == 0 && m.Trouble == parent.Healthy && now.Sub(m.Since) < time.Second
-	return aboutToStart || (m.CaughtUp || u.resuming()) && m.Flowing(now) && u.player.Lateness(now) < tuning.TooLateToRelay
+	return aboutToStart || (m.CaughtUp || u.resuming()) && m.Flowing(now) && u.InHand(now) > tuning.Spent
 }
 
 // resuming reports whether the node has just restarted. Its first backlog is then the seconds that orphans have missed.
@@ -61,7 +61,7 @@ func (u source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	sameEpoch := m.Head.Epoch() == store.Head().Epoch()
 	switch {
 	case m.Intent == wire.Join:
-		return u.takesJoiners(now) && (!u.Behind(now) || u.Lateness(now) <= tuning.LeafLateness)
+		return u.takesJoiners(now) && (!u.Behind(now) || u.InHand(now) >= tuning.EnoughToMove)
 	case !u.Flowing(now) || m.Head.Epoch() > store.Head().Epoch():
 		return false
 	case sameEpoch && m.Head < store.Base():
@@ -71,7 +71,7 @@ func (u source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	case m.Intent == wire.Climb:
 		return !u.Late(now)
 	case m.Intent < wire.Rescue || m.Head == 0:
-		return u.player.Lateness(now) < tuning.TooLateToRelay
+		return u.InHand(now) > tuning.Spent
 	}
 	// An orphan is served only by a peer that has what it lacks, which none of its own descendants can have.
 	return !sameEpoch || m.Head < store.Head() && store.Tip().Time.Sub(store.At(m.Head).Time) >= m.Lead

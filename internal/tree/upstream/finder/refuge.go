@@ -14,14 +14,8 @@ import (
 // So the servers that viewers know of keep some upload for orphans alone. They offer it to nobody: a viewer whose time
 // is running out dials them unasked. They then move it to a free slot at leisure, while it is fed.
 
-const (
-	// refugeAfter is how late an orphan is when it turns to those servers. Most have found a place by then.
-	refugeAfter = 2200 * time.Millisecond
-	// othersRefugeAfter is the same for a viewer of the small picture that any relay could feed. It leaves the refuge to those who have no choice.
-	othersRefugeAfter = 3500 * time.Millisecond
-	// refugeEvery is how soon it tries the next of them, in case the last has failed too.
-	refugeEvery = 500 * time.Millisecond
-)
+// refugeEvery is how soon an orphan tries the next of those servers, in case the last has failed too.
+const refugeEvery = 500 * time.Millisecond
 
 // refuge is an orphan's round of the link's servers.
 type refuge struct {
@@ -32,13 +26,13 @@ type refuge struct {
 // seekRefuge dials the next server, ahead of all other candidates, if the viewer is about to lose chunks.
 func (f *Finder) seekRefuge(now unit.Instant) {
 	r := &f.refuge
-	lateness := f.Player.Lateness(now)
+	inHand := f.Player.InHand(now)
 	if f.Standing.StandsIn {
-		lateness = min(lateness, f.Twin.Lateness(now))
+		inHand = max(inHand, f.Twin.InHand(now))
 	}
-	urgent := f.CutOff() && lateness > refugeAfter || lateness > tuning.LeafLateness
+	urgent := f.CutOff() && inHand < tuning.Slipping || inHand < tuning.EnoughToMove
 	if f.Node.Small() && !nat.NeedsOpen(new(f.Node.Conns.NAT.Self())) {
-		urgent = urgent && lateness > othersRefugeAfter
+		urgent = urgent && inHand < tuning.EnoughToJoin // any relay could feed it, so it leaves the servers to those who have no choice
 	}
 	if !urgent || now < r.dueAt || len(f.Asker.Named()) == 0 || len(f.Attempts) >= 2*search.MaxAttempts || !f.Viewer.HearsOfSmall() || f.Guide.StayIn {
 		return

@@ -184,5 +184,5 @@ func (f *Finder) MaySkip(now unit.Instant) bool {
 	if f.Guide.StayIn && !f.Parent.Neighbour && f.State.Searches() && f.Parent.FarBehind(now) {
 		return true
 	}
-	return f.State.InNeed() && f.Player.Lateness(now) > tuning.SkipAfter+f.Line.RepairTime()
+	return f.State.InNeed() && f.Player.InHand(now)+f.Line.RepairTime() < tuning.SkipAhead
 }

@@ -5,14 +5,8 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
-)
-
-const (
-	// A viewer whose own parent has failed is at risk once it is CutOffLate late. Nearly all repairs are quicker.
-	CutOffLate = 2 * time.Second
-	// One that gets nothing from a sound parent is once it is FedLate late. Its oldest missing second then has 3.5 s left, which is enough to join another tree.
-	FedLate = 3500 * time.Millisecond
 )
 
 // Trouble is what is wrong with the parent.
@@ -58,7 +52,7 @@ func (p *Parent) Flowing(now unit.Instant) bool {
 func (p *Parent) Late(now unit.Instant) bool {
 	depth := time.Duration(p.node.Position.Depth())
 	usual := tuning.LateAfter + depth*tuning.LatePerLevel
-	far := min(usual+(depth+1)*p.line.Distance(), tuning.FarBehind+time.Second+p.line.RepairTime())
+	far := min(usual+(depth+1)*p.line.Distance(), playout.MostInHand-tuning.Low+time.Second+p.line.RepairTime())
 	return p.player.Lateness(now) > max(usual, far)
 }
 
@@ -127,5 +121,5 @@ func (p *Parent) ClockAgrees() bool {
 
 // FarBehind reports whether the viewer is so late that it may soon lose chunks.
 func (p *Parent) FarBehind(now unit.Instant) bool {
-	return p.player.Lateness(now) > tuning.FarBehind+p.line.RepairTime()
+	return p.player.InHand(now)+p.line.RepairTime() < tuning.Low
 }

@@ -12,11 +12,10 @@ import (
 	"umbra/internal/tree/upstream/line"
 	"umbra/internal/tree/upstream/parent"
 	"umbra/internal/tree/upstream/state"
+	"umbra/internal/tuning"
 )
 
 const (
-	// A joiner gives up once its stream has been choked for line.ChokedFor. It must be chokedLate late too, because a stream may need less than its declared rate.
-	chokedLate = 2500 * time.Millisecond
 	// Earlier rests are forgotten once the line has carried the stream for recoveredAfter.
 	recoveredAfter = 30 * time.Second
 	// A line that was sound for that long is likely to recover, so its rests last at most one part in sagPart of the time since it gave up.
@@ -131,7 +130,7 @@ func (r *Rest) awaitsSmall(now unit.Instant) bool {
 	if small == nil || r.Width == line.MayBeWide && !small.Line.Shortfall.Strained() { // that is late for some reason further up
 		return false
 	}
-	return small.Parent.Link != nil && small.Player.Lateness(now) > parent.CutOffLate && now.Sub(r.began) < recoveredAfter
+	return small.Parent.Link != nil && small.Player.InHand(now) < tuning.CutOffRisk && now.Sub(r.began) < recoveredAfter
 }
 
 // length returns how long the next rest lasts.
@@ -158,7 +157,7 @@ func (r *Rest) due(now unit.Instant) bool {
 	case short.TooSlow:
 		return short.Suspect()
 	}
-	return short.Choked >= line.ChokedFor && player.Lateness(now) > chokedLate
+	return short.Choked >= line.ChokedFor && player.InHand(now) < tuning.ChokedRest
 }
 
 // dueForSmall is due for a viewer that can play the small picture. A mistake costs it little, and each second in which the full one fills its line may be dark.
@@ -170,7 +169,7 @@ func (r *Rest) dueForSmall(now unit.Instant) bool {
 	case r.starvesSmall(now):
 		return true
 	case r.Player.Admitted() && !short.TooSlow:
-		return short.Suspect() && (r.Width == line.TooNarrow || short.ChokedAgain > 0 && r.Player.Lateness(now) > parent.FedLate)
+		return short.Suspect() && (r.Width == line.TooNarrow || short.ChokedAgain > 0 && r.Player.InHand(now) < tuning.EnoughToJoin)
 	}
 	return short.Swamped && r.Down.Children.OnlyHeld()
 }
@@ -179,7 +178,7 @@ func (r *Rest) dueForSmall(now unit.Instant) bool {
 // That needs no second sender and no sample of the small picture, and a viewer on a full line may get neither.
 func (r *Rest) starvesSmall(now unit.Instant) bool {
 	small := r.small()
-	if small == nil || r.Parent.Link == nil || r.Line.Shortfall.Choked < line.ChokedFor || r.Player.Lateness(now) <= chokedLate {
+	if small == nil || r.Parent.Link == nil || r.Line.Shortfall.Choked < line.ChokedFor || r.Player.InHand(now) >= tuning.ChokedRest {
 		return false
 	}
 	if small.Parent.Link == nil { // the line may be too full for its requests
