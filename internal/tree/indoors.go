@@ -13,7 +13,7 @@ import (
 // IndoorsStatus says what a viewer shares with other screens on its local network.
 type IndoorsStatus = building.Status
 
-// enterBuilding gives the full picture's node the process's screen, if its carrier can make local paths. A twin enters the same one.
+// enterBuilding gives the full picture's node the process's screen, if its carrier can make local paths. A counterpart enters the same one.
 func (v *Viewer) enterBuilding(now unit.Instant, cfg ViewerConfig) {
 	if lan, ok := cfg.Carrier.(conn.LAN); ok && cfg.Picture == chunk.Full {
 		v.screen = building.NewScreen(now, building.Config{Node: &v.node, LAN: lan, Seed: cfg.Seed, Leaf: cfg.Leaf, Server: cfg.Upload != 0})

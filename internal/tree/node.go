@@ -24,12 +24,12 @@ import (
 
 // relay is what a Viewer and an Origin have in common.
 type relay struct {
-	node      local.Node
-	down      downstream.Downstream
-	desk      admission.Desk
-	notesDesk notes.Desk
-	directory building.Directory
-	feeder    *building.Feeder // nil unless the node has been a viewer
+	node           local.Node
+	down           downstream.Downstream
+	admitter       admission.Admitter
+	notesResponder notes.Responder
+	directory      building.Directory
+	feeder         *building.Feeder // nil unless the node has been a viewer
 	// source is down's, and is replaced when a Broadcaster changes roles.
 	source struct{ downstream.Source }
 
@@ -56,7 +56,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
 	r.directory = building.NewDirectory(n, cfg.Seed)
-	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
+	r.admitter = admission.Admitter{Node: n, Subtree: &r.down.Subtree}
 	n.Conns.SetCarrier(cfg.Carrier, cfg.Entries)
 }
 
@@ -68,7 +68,7 @@ func (r *relay) changeRole(now unit.Instant, cfg Config, limits *local.Limits, r
 			n.Conns.Close(now, c)
 		}
 	}
-	n.Limits, n.MostChildren, n.Bulletins, r.desk.Gate = limits, nil, local.Bulletins{}, nil
+	n.Limits, n.MostChildren, n.Bulletins, r.admitter.Gate = limits, nil, local.Bulletins{}, nil
 	n.Conns.Closed, n.Conns.NAT, n.Conns.Origins, n.Conns.OriginID = closed, nat.New(cfg.Self, reach), cfg.Origins, identity.ID{}
 	n.Conns.SetCarrier(cfg.Carrier, nil)
 	n.Conns.SparesStrangers, n.Position.OnTrial = false, false

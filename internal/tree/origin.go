@@ -38,15 +38,15 @@ type Origin struct {
 	reached  bool
 	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
 	census   census.Total
-	// twinCensus counts the people whom the other picture's tree speaks for. It is nil without that tree.
-	twinCensus *census.Total
-	signer     chunk.Signer
-	verifier   chunk.Verifier
-	run        uint64
-	watching   uint32            // people, as of the last round
-	signed     uint64            // the newest chunk
-	named      []netip.AddrPort  // the keepers that bulletins name at present
-	pair       func() *wire.Pair // set by a Broadcaster
+	// counterpartCensus counts the people whom the other picture's tree speaks for. It is nil without that tree.
+	counterpartCensus *census.Total
+	signer            chunk.Signer
+	verifier          chunk.Verifier
+	run               uint64
+	watching          uint32            // people, as of the last round
+	signed            uint64            // the newest chunk
+	named             []netip.AddrPort  // the keepers that bulletins name at present
+	pair              func() *wire.Pair // set by a Broadcaster
 	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
 	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -78,7 +78,7 @@ func newRoot(now unit.Instant, cfg OriginConfig, env Env, r *relay, signer chunk
 	}
 	o.down.Children.IssueTickets(permit.NewTickets(cfg.Key))
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
-	o.desk.Gate = o.gate
+	o.admitter.Gate = o.gate
 	return o
 }
 
@@ -150,13 +150,13 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 	case *wire.Ask:
 		o.onAsk(now, p.Addr, m)
 	case *wire.AskNotes:
-		o.notesDesk.Answer(now, &o.node, p.Addr, m, o.notes)
+		o.notesResponder.Answer(now, &o.node, p.Addr, m, o.notes)
 	case *wire.Indoors:
 		o.directory.Receive(now, p.Addr, m)
 	case *wire.Roster:
-		o.desk.AnswerServer(now, p.Addr, m)
+		o.admitter.AnswerServer(now, p.Addr, m)
 	case *wire.LineClaim:
-		o.desk.AnswerClaim(now, p.Addr, m)
+		o.admitter.AnswerClaim(now, p.Addr, m)
 	default:
 		if c := o.node.Conns.Receive(now, p); c != nil {
 			o.down.Receive(now, c, p)
@@ -168,7 +168,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	o.reached = o.reached || provesReach(from.Addr(), o.node.Conns.Origins)
 	if m.IsFor(o.node.Broadcast) {
 		if m.Late {
-			o.desk.Hold.Told(now)
+			o.admitter.Hold.Told(now)
 			o.judgeHold(now)
 		}
 		o.census.ReceiveAsk(now, m)
@@ -182,7 +182,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 			o.onProof(now, from, m.Newest)
 		}
 		o.down.Children.Asked(now, m)
-		o.desk.Answer(now, from, m)
+		o.admitter.Answer(now, from, m)
 	}
 }
 
@@ -209,9 +209,9 @@ func (o *Origin) judgeHold(now unit.Instant) {
 	// A joiner that the small picture holds back has none at all. With room beyond the reserve, that would help nobody.
 	if surplus := o.gate.Surplus; o.node.Small() && surplus != 0 && o.node.Position.Short&^surplus == 0 {
 		short = false
-		o.desk.Hold.ForgetShortage()
+		o.admitter.Hold.ForgetShortage()
 	}
-	if o.desk.Hold.Judge(now, short, cmp.Or(o.watching, o.node.Position.Audience)) {
+	if o.admitter.Hold.Judge(now, short, cmp.Or(o.watching, o.node.Position.Audience)) {
 		o.signBulletin(now)
 		o.down.PositionChanged(now)
 	}
@@ -242,10 +242,10 @@ func (o *Origin) countPeople(now unit.Instant) {
 // Watchers returns the people who play either picture or have fallen behind in it, or nil until they have been counted.
 func (o *Origin) Watchers(now unit.Instant) *wire.People {
 	own := o.census.People(now)
-	if own == nil || o.node.Twin == nil || o.twinCensus == nil {
+	if own == nil || o.node.Counterpart == nil || o.counterpartCensus == nil {
 		return own
 	}
-	other := cmp.Or(o.twinCensus.People(now), new(wire.People))
+	other := cmp.Or(o.counterpartCensus.People(now), new(wire.People))
 	return &wire.People{Watching: own.Watching + other.Watching, Behind: own.Behind + other.Behind}
 }
 
@@ -259,7 +259,7 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
-		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
+		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.admitter.Hold.On(),
 		Surplus: o.gate.Surplus, Enough: o.gate.Enough,
 	}
 }
@@ -267,7 +267,7 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Enough == o.gate.Enough && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.desk.Hold.On() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Enough == o.gate.Enough && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.admitter.Hold.On() {
 		return
 	}
 	o.signNewBulletin(now)
@@ -305,12 +305,12 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.down.Subtree.Update(now, wire.Totals{})
 		o.down.Subtree.Promote(now, nil)
 		o.countPeople(now)
-		o.desk.Round(now)
+		o.admitter.Round(now)
 		if n.Small() {
 			n.Position.Scarce |= reserve.Pressed(&o.kept)
 		}
 		o.judgeHold(now)
-		o.desk.OfferOpenings(now)
+		o.admitter.OfferOpenings(now)
 		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
 		n.Rounds.Finished(now, tuning.QuickRound)
@@ -357,8 +357,8 @@ func (o *Origin) Status(now unit.Instant) Status {
 	}
 	s.Audience, s.Origin.Reached, s.Origin.Played = int(o.audience(now)), o.reached, o.played
 	var small *census.Total
-	if o.node.Twin != nil && !o.node.Small() {
-		small = o.twinCensus
+	if o.node.Counterpart != nil && !o.node.Small() {
+		small = o.counterpartCensus
 	}
 	s.Origin.addPeople(now, &o.census, small)
 	return s

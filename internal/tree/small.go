@@ -40,7 +40,7 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
 	root.run, root.stream, root.pair = o.run, mirrored{mirror, root, o}, o.pairForSmall
 	root.pairWith(o.relay)
-	o.twinCensus, root.twinCensus = &root.census, &o.census
+	o.counterpartCensus, root.counterpartCensus = &root.census, &o.census
 	limits := local.OriginLimits
 	limits.MinSlots = 0
 	root.node.Limits = &limits
@@ -151,13 +151,13 @@ func (r *relay) Introduces(from netip.AddrPort, m wire.Message) bool {
 // HearsOfSmall reports whether the origin sends a small picture.
 func (v *Viewer) HearsOfSmall() bool { return v.up.HearsOfSmall() }
 
-// NewTwin returns a node in the small picture's tree that shares v's upload. They must never run at the same time, and v must have no other twin.
-func (v *Viewer) NewTwin(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
+// NewCounterpart returns a node in the small picture's tree that shares v's upload. They must never run at the same time, and v must have no other counterpart.
+func (v *Viewer) NewCounterpart(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	small := NewViewer(now, cfg, env)
 	small.pairWith(v.relay)
 	small.feeder = small.up.Enter(v.screen)
 	small.up.Pair(&v.up)
-	small.unpaired = func() { v.up.Meter.SetTwin(nil) }
+	small.unpaired = func() { v.up.Meter.SetCounterpart(nil) }
 	return small
 }
 

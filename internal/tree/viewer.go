@@ -51,7 +51,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	}
 	v.SetOrigins(cfg.Origins)
 	v.AddEntries(cfg.Entries)
-	v.desk.Fetch, v.up.Restocked = v.up.Asker().Restock, v.desk.Restock
+	v.admitter.Fetch, v.up.Restocked = v.up.Asker().Restock, v.admitter.Restock
 	v.serve(&v.player.Store, v.up.Source())
 	return v
 }
@@ -73,11 +73,11 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 			v.node.Conns.AskedAtLink(now, p.Addr, m.Self.Reach)
 		}
 		v.up.Counter().TakeCounts(now, m)
-		v.desk.Answer(now, p.Addr, m)
+		v.admitter.Answer(now, p.Addr, m)
 	}
 	// Without the stream its notes may be old. They are still of use to an origin that has lost its disk.
 	if m, ok := p.Msg.(*wire.AskNotes); ok && !v.node.Quitting && (v.source.Flowing(now) || slices.Contains(v.node.Conns.Origins, p.Addr)) {
-		v.notesDesk.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
+		v.notesResponder.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
 	}
 	v.receiveIndoors(now, p)
 	if v.up.OnAnswer(now, p.Addr, p.Msg) {
@@ -109,11 +109,11 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	next := min(v.down.Send(now), v.feeder.Send(now), v.screen.Advance(now))
 	if v.node.Rounds.Wake(now) {
 		v.beginRound(now)
-		v.desk.Round(now)
+		v.admitter.Round(now)
 		v.feeder.Round(now)
 		v.up.Round(now)
-		v.up.TakeOpenings(now, v.desk.OfferOpenings(now))
-		if v.desk.Busy() {
+		v.up.TakeOpenings(now, v.admitter.OfferOpenings(now))
+		if v.admitter.Busy() {
 			v.up.Asker().LookAround(now)
 		}
 		v.down.SendHeartbeats(now)

@@ -13,7 +13,7 @@ const (
 	JoinTime = 600 * time.Millisecond
 	// MaxPooled bounds the relays whose permits a peer holds.
 	MaxPooled = 1536
-	// A desk asks for DemandPerJoin permits for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
+	// An admitter asks for DemandPerJoin permits for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
 	DemandPerJoin = 2.5
 	IdleDemand    = 100
 	// Each level asks for DemandMargin times the permits that it passes on, so that it can choose the best.
@@ -26,7 +26,7 @@ const (
 // Answering joiners.
 const (
 	// The origin spends JoinerShare of its upload on all its messages, and joiners get what the others leave. Viewers in need may have NeedShare of it,
-	// and joiners never get less than that. A desk answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
+	// and joiners never get less than that. An admitter answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
 	JoinerShare   = 0.07
 	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond

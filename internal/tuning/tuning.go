@@ -126,7 +126,7 @@ const (
 	// A slot is held for HoldSlotFor for a displaced peer that is on its way to it.
 	HoldSlotFor = 2 * time.Second
 	// MaxClients bounds the peers that use one relay as their standby, and also those that use it as
-	// their assistant, to time their upload or to introduce others to them.
+	// their rendezvous peer, to time their upload or to introduce others to them.
 	MaxClients = 32
 	// One connection's requests are answered at AttachRate a second, in bursts of AttachBurst.
 	AttachRate  = 10
@@ -201,7 +201,7 @@ const (
 	NeedAfter = 1000 * time.Millisecond
 	// After a repair, the branch below it plans no moves for CalmFor, so that it can catch up.
 	CalmFor = 6 * time.Second
-	// A standby or an assistant is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
+	// A standby or a rendezvous peer is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
 	RenewEvery = 2 * time.Second
 	RenewLimit = 3500 * time.Millisecond
 	// A peer that a heartbeat named is forgotten after ListedFor, if newer ones have come.
@@ -295,8 +295,8 @@ const (
 	MatchesPerRound = 4
 	// Once a peer has been told to move up to a place, neither is used for another move for MatchedFor, the time that a move takes.
 	MatchedFor = 2 * time.Second
-	// A peer does not climb again for RestAfterMove, until the summaries show where it is.
-	RestAfterMove = 1500 * time.Millisecond
+	// A peer does not climb again for StayAfterMove, until the summaries show where it is.
+	StayAfterMove = 1500 * time.Millisecond
 	// Each move needs one more feed for a moment, which a larger uplink makes up sooner. So a relay has one move
 	// under way for every SlotsPerMove slots. When room is short, it starts one for every two slots in TightDisplaceEvery.
 	SlotsPerMove       = 6
@@ -324,11 +324,11 @@ const (
 	DoubtUploadFor = 10 * time.Second
 	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
 	DoubtBelow = 0.7
-	// A figure under HemmedBelow times the stream's rate may be only what the partner's downlink had left. Unless the partner rules that out,
-	// the peer tries for HemmedFor to be timed by the origin, once. In an audience of HemmedAudience or more, the origin has no time for that.
-	HemmedBelow    = 2
-	HemmedFor      = 15 * time.Second
-	HemmedAudience = 2000
+	// A figure under DoubtFigureBelow times the stream's rate may be only what the partner's downlink had left. Unless the partner rules that out,
+	// the peer tries for WantOriginFor to be timed by the origin, once. In an audience of OriginTimesUpTo or more, the origin has no time for that.
+	DoubtFigureBelow = 2
+	WantOriginFor    = 15 * time.Second
+	OriginTimesUpTo  = 2000
 	// A figure is the uplink's own if its last probe queued for TellingQueue, and for
 	// TellingRatio times as long as what the partner got from others at that moment.
 	TellingQueue = 30 * time.Millisecond

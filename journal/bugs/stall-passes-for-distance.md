@@ -7,7 +7,7 @@
 **Cause.** The old parent had been paused, and the viewer's goodbye was lost. On waking it read the waiting reports, and took their age for the round trip.
 It waits for a silent child that much longer.
 
-**Fix** (`internal/tree/downstream/sender.go`). A report that is read just after the node's own stall gives no round trip.
+**Fix** (`internal/tree/downstream/scheduler.go`). A report that is read just after the node's own stall gives no round trip.
 
 **Test.** The transcript `stall-is-no-distance`.
 

@@ -36,7 +36,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case w.leases[lane] == nil:
 		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, upload: s.Upload, trial: reply.Swap, joined: m.Intent == wire.Join})
 		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
-		if t := w.twin; t != nil && w.rate < t.rate && m.Intent == wire.Need { // a fellow orphan may have to give the full picture up for it
+		if t := w.counterpart; t != nil && w.rate < t.rate && m.Intent == wire.Need { // a fellow orphan may have to give the full picture up for it
 			t.leases.markFellows(now, m.Self.ID)
 		}
 		w.judgeGrant(now, s, m, reply, evicted)
@@ -46,7 +46,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 // mostOnCredit returns how many children the relay can have while its leaves give up as much of their rate as they may.
 func (w *Watch) mostOnCredit(now unit.Instant, s *tree.Status) int {
 	left := *s
-	if t := w.twin; t != nil {
+	if t := w.counterpart; t != nil {
 		load, _ := t.load(now)
 		left.Upload -= t.rate.Times(t.values.FullCost * max(0, float64(load)-t.lent(now)))
 	}
@@ -133,34 +133,34 @@ func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 // uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
 // Slots that have merely gone to the other picture do not count.
 func (w *Watch) uploadHasGone(s *tree.Status) bool {
-	alone := w.twin == nil || len(w.twin.leases) <= w.twinsThen || w.uploadIsUnused(s)
+	alone := w.counterpart == nil || len(w.counterpart.leases) <= w.counterpartsThen || w.uploadIsUnused(s)
 	return w.quitting || w.leases.count(func(l *lease) bool {
-		return l.slots > s.SafeSlots && alone || w.twin != nil && w.fallCostSlot(s, l.upload)
+		return l.slots > s.SafeSlots && alone || w.counterpart != nil && w.fallCostSlot(s, l.upload)
 	}) > 0
 }
 
-// fallCostSlot reports whether an earlier upload would feed more children beside the twin's than the present one does.
-// The node's own count does not show that, because it also changes as the twin's children come and go.
+// fallCostSlot reports whether an earlier upload would feed more children beside the counterpart's than the present one does.
+// The node's own count does not show that, because it also changes as the counterpart's children come and go.
 func (w *Watch) fallCostSlot(s *tree.Status, earlier unit.Rate) bool {
 	slots := func(upload unit.Rate, cost float64) float64 {
 		if s.Origin.Run != 0 {
 			upload = upload.Times(1 - tuning.OriginReserve)
 		}
-		left := upload - tuning.Feed(w.twin.rate, cost)*unit.Rate(len(w.twin.leases))
+		left := upload - tuning.Feed(w.counterpart.rate, cost)*unit.Rate(len(w.counterpart.leases))
 		return math.Floor(float64(left) / float64(max(1, tuning.Feed(s.Rate, cost))))
 	}
 	return slots(earlier, w.values.SafeCost) > slots(s.Upload, w.values.SafeCost) || slots(earlier, w.values.FullCost) > slots(s.Upload, w.values.FullCost)
 }
 
-// uploadIsUnused reports whether the relay has no slots though its twin leaves it the upload for some, as when it has left its line to another viewer.
+// uploadIsUnused reports whether the relay has no slots though its counterpart leaves it the upload for some, as when it has left its line to another viewer.
 func (w *Watch) uploadIsUnused(s *tree.Status) bool {
-	twins := tuning.Feed(w.twin.rate, w.values.SafeCost) * unit.Rate(len(w.twin.leases))
-	return s.SafeSlots == 0 && (w.twin.slots == 0 || s.Upload.Times(1-tuning.OriginReserve)-twins >= tuning.Feed(s.Rate, w.values.SafeCost))
+	counterparts := tuning.Feed(w.counterpart.rate, w.values.SafeCost) * unit.Rate(len(w.counterpart.leases))
+	return s.SafeSlots == 0 && (w.counterpart.slots == 0 || s.Upload.Times(1-tuning.OriginReserve)-counterparts >= tuning.Feed(s.Rate, w.values.SafeCost))
 }
 
 // feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.
 func (w *Watch) feedsOrphans() bool {
-	return w.tookOrphan || w.twin != nil && w.twin.tookOrphan || w.leases.count(func(l *lease) bool { return l.trial && l.joined && l.size > 1 && l.since >= w.fittedAt }) > 0
+	return w.tookOrphan || w.counterpart != nil && w.counterpart.tookOrphan || w.leases.count(func(l *lease) bool { return l.trial && l.joined && l.size > 1 && l.since >= w.fittedAt }) > 0
 }
 
 // judgeDismissal holds that a child is sent away before it has a place only in a shortage, that the relay reports that, and that the smallest subtree then goes first.

@@ -59,19 +59,19 @@ type Watch struct {
 
 	stamped, stampedBefore *wire.Bulletin // in the last two answers to its own requests for the time
 
-	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
-	overSince   unit.Instant // zero while its children fit its upload
-	fittedAt    unit.Instant // when its children last fitted its slots
-	slots       int          // its safe ones, at the last look
-	twinsThen   int          // the children that its twin had then
-	tookOrphan  bool         // since then, it has taken a viewer that had to move
-	shortages   int          // the children that it has sent away
-	quitting    bool
-	breaches    []Breach
-	evicted     []identity.ID
-	room        int
-	twin        *Watch    // of the same process in the other picture's tree, or nil
-	rate        unit.Rate // of its picture
+	refusedNeed      unit.Instant // when a viewer in need was last refused, or zero
+	overSince        unit.Instant // zero while its children fit its upload
+	fittedAt         unit.Instant // when its children last fitted its slots
+	slots            int          // its safe ones, at the last look
+	counterpartsThen int          // the children that its counterpart had then
+	tookOrphan       bool         // since then, it has taken a viewer that had to move
+	shortages        int          // the children that it has sent away
+	quitting         bool
+	breaches         []Breach
+	evicted          []identity.ID
+	room             int
+	counterpart      *Watch    // of the same process in the other picture's tree, or nil
+	rate             unit.Rate // of its picture
 }
 
 // act is a message by which the node gave, refused or took back a slot.
@@ -87,7 +87,7 @@ func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: uni
 func (w *Watch) Is(self identity.ID) { w.self = self }
 
 // Pair says that two watched nodes share one upload.
-func (w *Watch) Pair(twin *Watch) { w.twin, twin.twin = twin, w }
+func (w *Watch) Pair(counterpart *Watch) { w.counterpart, counterpart.counterpart = counterpart, w }
 
 // Room returns the free slots that the node has last told its parent of. For a root, it is those that it last had.
 func (w *Watch) Room() int { return w.room }
@@ -132,8 +132,8 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer
 	case *wire.Openings: // they bring the other picture's permits
-		for i := 0; i < len(m.List) && w.twin != nil; i++ {
-			w.twin.issued.addSingles(now, w.twin.self, []wire.Offer{m.List[i].Offer})
+		for i := 0; i < len(m.List) && w.counterpart != nil; i++ {
+			w.counterpart.issued.addSingles(now, w.counterpart.self, []wire.Offer{m.List[i].Offer})
 		}
 	case *wire.Stamp, *wire.PlainStamp:
 		w.stamped = w.stampedBefore // that was another peer's answer
@@ -204,8 +204,8 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 	w.judgeLoad(now, s)
 	if len(s.Children) <= s.SafeSlots {
 		w.fittedAt, w.tookOrphan = now, false
-		if w.twin != nil {
-			w.twinsThen = len(w.twin.leases)
+		if w.counterpart != nil {
+			w.counterpartsThen = len(w.counterpart.leases)
 		}
 	}
 }

@@ -90,9 +90,9 @@ func (c Crowd) supplies(r rates) (open, all supply) {
 
 // introduced returns how many relays behind NATs the origin, the servers and so many open programs can introduce.
 func (c Crowd) introduced(openPrograms float64) float64 {
-	guests := float64(local.OriginLimits.MaxClients + c.Servers*local.GuestsOn(c.ServerUpload))
+	clients := float64(local.OriginLimits.MaxClients + c.Servers*local.RendezvousClientsOn(c.ServerUpload))
 	for _, t := range c.Uploads {
-		guests += openPrograms * t.Share * float64(local.GuestsOn((t.From+t.To)/2))
+		clients += openPrograms * t.Share * float64(local.RendezvousClientsOn((t.From+t.To)/2))
 	}
-	return guests
+	return clients
 }

@@ -93,9 +93,9 @@ func (t *Table) FindFrom(peer identity.ID, match func(*Conn) bool) *Conn {
 	return first(conns, func(c *Conn) bool { return c.Peer.ID == peer && !c.outgoing && match(c) })
 }
 
-// eitherHas reports whether the table or its twin has a connection with a host that matches.
+// eitherHas reports whether the table or its counterpart has a connection with a host that matches.
 func (t *Table) eitherHas(host netip.Addr, match func(*Conn) bool) bool {
-	return t.findAt(host, match) != nil || t.Twin != nil && t.Twin.findAt(host, match) != nil
+	return t.findAt(host, match) != nil || t.Counterpart != nil && t.Counterpart.findAt(host, match) != nil
 }
 
 // Some yields all the connections of a small table. Of a large one, it yields those that this end has dialled, and a random few of the others.

@@ -89,8 +89,8 @@ type Config struct {
 type Table struct {
 	Config
 	NAT *nat.Reachability
-	// Twin is the table of the process's node in the other picture's tree, or nil.
-	Twin *Table
+	// Counterpart is the table of the process's node in the other picture's tree, or nil.
+	Counterpart *Table
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
 	Origins []netip.AddrPort
 	// OriginID is zero until the origin has answered.
@@ -129,8 +129,8 @@ func (t *Table) Named(local wire.ConnID) *Conn {
 	return nil
 }
 
-// Pair makes t, which is new, the twin of other. They are behind one NAT.
-func (t *Table) Pair(other *Table) { t.Twin, other.Twin, t.NAT = other, t, other.NAT }
+// Pair makes t, which is new, the counterpart of other. They are behind one NAT.
+func (t *Table) Pair(other *Table) { t.Counterpart, other.Counterpart, t.NAT = other, t, other.NAT }
 
 // add returns a new connection, or nil if the table is full of connections that are in use.
 func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
@@ -151,7 +151,7 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 	c.HeardAt = now
 	t.conns[i] = c
 	t.enter(c)
-	if t.connector != nil && t.Twin != nil {
+	if t.connector != nil && t.Counterpart != nil {
 		t.Uplink.Charge(now, handshakeBytes)
 	}
 	return c
@@ -267,10 +267,10 @@ func (t *Table) onAccept(now unit.Instant, p *wire.Packet) {
 	c.SampleRTT(rtt)
 }
 
-// Send sends a sealed message. The connection may be the twin's.
+// Send sends a sealed message. The connection may be the counterpart's.
 func (t *Table) Send(now unit.Instant, c *Conn, m wire.Message) {
-	if t.Twin != nil && chunk.Picture(c.local/wire.LanesPerPicture) != t.Picture {
-		t = t.Twin
+	if t.Counterpart != nil && chunk.Picture(c.local/wire.LanesPerPicture) != t.Picture {
+		t = t.Counterpart
 	}
 	t.out = wire.Packet{Msg: m}
 	t.sendSealed(now, c)

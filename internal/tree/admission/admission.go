@@ -1,4 +1,4 @@
-// Package admission answers the viewers that ask for a place. Every peer that can be reached has a Desk, which hands
+// Package admission answers the viewers that ask for a place. Every peer that can be reached has an Admitter, which hands
 // out the permits in its pool. The origin also has a Gate, which keeps the reserve and the queue when room is short.
 package admission
 
@@ -18,8 +18,8 @@ import (
 // stampBytes is about the size of a Stamp.
 const stampBytes = 300
 
-// Desk answers Asks.
-type Desk struct {
+// Admitter answers Asks.
+type Admitter struct {
 	Node    *local.Node
 	Subtree *downstream.Subtree
 	// Gate is nil except at the origin.
@@ -35,7 +35,7 @@ type Desk struct {
 	laneBytes      int                 // as of the last charge
 	asked          wire.ByClass[meter] // joiners that got a whole answer
 	referred       meter               // those that were sent on
-	drawn          wire.ByClass[int]   // joiners since the desk last restocked
+	drawn          wire.ByClass[int]   // joiners since the admitter last restocked
 }
 
 // meter counts events, and forgets them with a time constant of one second. Its value is thus their rate.
@@ -43,11 +43,11 @@ type meter float64
 
 func (m *meter) decay(since time.Duration) { *m *= meter(max(0, 1-since.Seconds())) }
 
-// Busy reports whether so many joiners come that the desk should draw on more than its own subtree.
-func (d *Desk) Busy() bool { return d.load() > tuning.AnswersAtOnce }
+// Busy reports whether so many joiners come that the admitter should draw on more than its own subtree.
+func (d *Admitter) Busy() bool { return d.load() > tuning.AnswersAtOnce }
 
 // load returns the joiners that come in a second.
-func (d *Desk) load() meter {
+func (d *Admitter) load() meter {
 	joiners := d.referred
 	for _, asked := range d.asked {
 		joiners += asked
@@ -56,7 +56,7 @@ func (d *Desk) load() meter {
 }
 
 // Restock takes the batches of permits that another entry peer has sent.
-func (d *Desk) Restock(now unit.Instant, batches []wire.Offer) {
+func (d *Admitter) Restock(now unit.Instant, batches []wire.Offer) {
 	for _, o := range batches {
 		if o.Addr.IsValid() {
 			d.Subtree.Pool.Borrow(now, o, tuning.MaxPooled)
@@ -64,21 +64,23 @@ func (d *Desk) Restock(now unit.Instant, batches []wire.Offer) {
 	}
 }
 
-// share returns what the desk may spend on joiners. A relay spends only upload that its children leave.
-func (d *Desk) share() unit.Rate {
+// share returns what the admitter may spend on joiners. A relay spends only upload that its children leave.
+func (d *Admitter) share() unit.Rate {
 	upload := d.Node.Uplink.Capacity()
 	rate := upload.Times(tuning.JoinerShare)
 	if d.Gate == nil {
 		rate = min(upload.Times(2*tuning.JoinerShare), d.Subtree.SpareUpload()/2)
 	}
-	if d.Node.Twin != nil {
+	if d.Node.Counterpart != nil {
 		rate = max(rate, upload.Times(tuning.LeastJoinerShare))
 	}
 	return max(rate, tuning.StrangerFloor)
 }
 
 // part returns the part of the share that viewers in need can count on, and so can joiners.
-func (d *Desk) part() unit.Rate { return max(d.share().Times(tuning.NeedShare), tuning.StrangerFloor) }
+func (d *Admitter) part() unit.Rate {
+	return max(d.share().Times(tuning.NeedShare), tuning.StrangerFloor)
+}
 
 // burstAt returns for how long a budget of the given rate may be overdrawn by whole answers.
 func burstAt(rate unit.Rate) time.Duration {
@@ -87,7 +89,7 @@ func burstAt(rate unit.Rate) time.Duration {
 
 // owes reports whether joiners have had so few whole answers that this one gets one, however much else the origin sends. Orphans ask for as long as
 // room is lacking, and only a joiner can bring it. One that is known to bring none may use half of the burst, so that the others find room.
-func (d *Desk) owes(now unit.Instant, from netip.Addr, m *wire.Ask) bool {
+func (d *Admitter) owes(now unit.Instant, from netip.Addr, m *wire.Ask) bool {
 	burst := d.least.burstFor(now, from, burstAt(d.part()))
 	if m.Slots == 0 && m.Ticket.Issued != 0 {
 		burst /= 2
@@ -97,21 +99,21 @@ func (d *Desk) owes(now unit.Instant, from netip.Addr, m *wire.Ask) bool {
 
 // chargeLanes takes what the origin has sent on its lanes, beside the stream, out of the joiners' budget.
 // However many come back after a restart, its messages then keep to one share of its upload.
-func (d *Desk) chargeLanes(now unit.Instant) {
+func (d *Admitter) chargeLanes(now unit.Instant) {
 	sent := d.Node.Conns.LaneBytes
 	d.chargeJoiners(now, sent-d.laneBytes)
 	d.laneBytes = sent
 }
 
 // chargeJoiners charges the origin's budget for joiners with bytes that did not wait for it. The debt is bounded, so that it is soon paid.
-func (d *Desk) chargeJoiners(now unit.Instant, bytes int) {
+func (d *Admitter) chargeJoiners(now unit.Instant, bytes int) {
 	if d.Gate != nil && d.joiners.Backlog(now) < time.Second {
 		d.joiners.Charge(now, d.share(), bytes)
 	}
 }
 
-// Round tells the subtree how many permits this desk wants, and how many joiners it can take.
-func (d *Desk) Round(now unit.Instant) {
+// Round tells the subtree how many permits this admitter wants, and how many joiners it can take.
+func (d *Admitter) Round(now unit.Instant) {
 	d.chargeLanes(now)
 	d.Subtree.Pool.RoomiestFirst = d.Node.Small() && d.Node.Position.Audience > tuning.StandbyCrowd
 	d.joiners.forget(now)
@@ -130,19 +132,19 @@ func (d *Desk) Round(now unit.Instant) {
 		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
 	}
 	if d.Gate != nil {
-		d.Gate.waiting, d.Gate.small, d.Gate.twoPictures = d.waiting(now), d.Node.Small(), d.Node.Twin != nil
+		d.Gate.waiting, d.Gate.small, d.Gate.twoPictures = d.waiting(now), d.Node.Small(), d.Node.Counterpart != nil
 		d.Gate.round(now, since, d.Subtree, &d.Node.Position, &wanted)
 	}
-	d.Subtree.SetDesk(wanted, d.share().Bytes(time.Second)/(2*stampBytes))
+	d.Subtree.SetDemand(wanted, d.share().Bytes(time.Second)/(2*stampBytes))
 }
 
 // Answer answers an Ask in full if the upload allows, and otherwise with a referral, or not at all.
 // Viewers in need have a budget of their own, so that no rush of joiners crowds them out.
-func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
+func (d *Admitter) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	if m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil && !d.Node.Small() || m.Purpose >= wire.ToBeCounted {
 		return
 	}
-	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
+	q := question{Admitter: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
 	nat.Describe(&q.asker, m.Self)
 	q.class = nat.ClassOf(&q.asker)
 	if d.Gate != nil && m.Purpose == wire.ToJoin {
@@ -188,11 +190,11 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	n.Conns.SendPlain(now, from, w)
 }
 
-// small returns what the desk tells askers of the small picture.
-func (d *Desk) small() wire.SmallPicture {
+// small returns what the admitter tells askers of the small picture.
+func (d *Admitter) small() wire.SmallPicture {
 	n := d.Node
 	switch {
-	case n.Small() || n.Twin != nil && n.Twin.Position.Path != nil && !n.Twin.Retiring:
+	case n.Small() || n.Counterpart != nil && n.Counterpart.Position.Path != nil && !n.Counterpart.Retiring:
 		return wire.SmallHere
 	case n.Bulletins.Signed != nil && n.Bulletins.Signed.Small:
 		return wire.SmallElsewhere
@@ -200,14 +202,14 @@ func (d *Desk) small() wire.SmallPicture {
 	return wire.NoSmall
 }
 
-// question is one Ask that a Desk is answering.
+// question is one Ask that an Admitter is answering.
 type question struct {
-	*Desk
+	*Admitter
 	now         unit.Instant
 	ask         *wire.Ask
 	asker       wire.Contact
 	joiner           // an entry peer knows only its class
-	emptyHanded bool // the desk has looked for a permit, and has none
+	emptyHanded bool // the admitter has looked for a permit, and has none
 }
 
 // refer names the asker's servers, or else other entry peers. An asker that has offers gets one, to learn its NAT from and to ask next.
@@ -248,7 +250,7 @@ func (q *question) answer(w *wire.Welcome, repeats bool) {
 		w.Bulletin = q.Node.Bulletins.Signed
 	case wire.ToRestock:
 		q.asked[q.class] += wire.MaxOffers
-		w.Offers = q.forDesk()
+		w.Offers = q.forEntryPeer()
 	default:
 		q.asked[q.class]++
 		q.answerJoiner(w)
@@ -256,7 +258,7 @@ func (q *question) answer(w *wire.Welcome, repeats bool) {
 	}
 }
 
-// restock fetches a batch from elsewhere for each joiner that a busy desk answers. Otherwise the entry peers in the link would
+// restock fetches a batch from elsewhere for each joiner that a busy admitter answers. Otherwise the entry peers in the link would
 // put the whole crowd into their own subtrees, and a browser needs a new connection for each peer that it is referred to.
 func (q *question) restock(w *wire.Welcome) {
 	low := q.Node.Small() && len(w.Offers) < firstPictureOffers
@@ -270,8 +272,8 @@ func (q *question) restock(w *wire.Welcome) {
 	}
 }
 
-// lacking returns the classes whose joiners are told to wait if the desk has nothing for them, and are not sent on.
-func (d *Desk) lacking() wire.ReachClasses {
+// lacking returns the classes whose joiners are told to wait if the admitter has nothing for them, and are not sent on.
+func (d *Admitter) lacking() wire.ReachClasses {
 	if d.Node.Small() {
 		return d.Node.Closed()
 	}

@@ -10,7 +10,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// budget meters a desk's answers, in all and for each host. A host that takes many may use whatever is idle, as a
+// budget meters an admitter's answers, in all and for each host. A host that takes many may use whatever is idle, as a
 // crowd behind one NAT must. But it gets only part of the burst, so a question from any other host finds room.
 type budget struct {
 	unit.Bucket

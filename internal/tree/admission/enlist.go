@@ -9,7 +9,7 @@ import (
 )
 
 // AnswerServer lists a server that has shown a ticket, and sends it the roster. Any other gets only a ticket, because its address may be forged.
-func (d *Desk) AnswerServer(now unit.Instant, from netip.AddrPort, m *wire.Roster) {
+func (d *Admitter) AnswerServer(now unit.Instant, from netip.AddrPort, m *wire.Roster) {
 	g, host := d.Gate, from.Addr()
 	if m.Slots == 0 || !host.Is4() {
 		return

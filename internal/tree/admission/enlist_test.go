@@ -26,7 +26,7 @@ func TestAServerIsListedOnlyAtAnAddressWhereItReceives(t *testing.T) {
 	var answer lastRoster
 	now, n := unit.Instant(time.Hour), &local.Node{Uplink: new(lane.Uplink), Position: local.Position{Audience: 100_000}}
 	n.Conns = conn.Table{Config: conn.Config{Network: &answer, Uplink: n.Uplink}, NAT: nat.New(identity.ID{}, wire.Open)}
-	d := Desk{Node: n, Gate: NewGate(now, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 60*unit.Mbps, &tuning.Default)}
+	d := Admitter{Node: n, Gate: NewGate(now, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 60*unit.Mbps, &tuning.Default)}
 	server, elsewhere := netip.MustParseAddrPort("198.51.100.1:7400"), netip.MustParseAddrPort("198.51.100.2:7400")
 	var ticket wire.Ticket
 	for range 5 {

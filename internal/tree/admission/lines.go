@@ -41,7 +41,7 @@ func (h *lineHolders) holds(now unit.Instant, host netip.Addr, m *wire.LineClaim
 }
 
 // AnswerClaim takes a viewer's claim to its line, and corrects the viewer if it is mistaken.
-func (d *Desk) AnswerClaim(now unit.Instant, from netip.AddrPort, m *wire.LineClaim) {
+func (d *Admitter) AnswerClaim(now unit.Instant, from netip.AddrPort, m *wire.LineClaim) {
 	lease := tuning.ClaimsPerLease * local.ClaimEvery(d.Node.Position.Audience)
 	d.Gate.heard.note(now, from.Addr(), uint16(m.Line))
 	if verdict := (&wire.LineVerdict{Nonce: m.Nonce}); d.Gate.lines.holds(now, from.Addr(), m, lease) != m.Holds &&

@@ -42,8 +42,8 @@ func (q *question) forFirstPicture(closed wire.ReachClasses) (offers []wire.Offe
 	return offers
 }
 
-// forDesk returns batches of permits for another entry peer.
-func (q *question) forDesk() (batches []wire.Offer) {
+// forEntryPeer returns batches of permits for another entry peer.
+func (q *question) forEntryPeer() (batches []wire.Offer) {
 	for range wire.MaxOffers {
 		batches = q.Subtree.TakePermit(q.now, batches, permit.Want{Asker: &q.asker, Closed: q.Node.Closed(), Batch: true, First: q.Node.Small()})
 	}
@@ -98,7 +98,7 @@ func (q *question) forNeed(repeats bool) []wire.Offer {
 // so the node's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
 func (q *question) forMeasuring() []wire.Offer {
 	var offers []wire.Offer
-	if q.Subtree.TakesGuests { // the joiner has a way here already, and can stay to be introduced
+	if q.Subtree.TakesClients { // the joiner has a way here already, and can stay to be introduced
 		offers = append(offers, q.Subtree.SelfOffer(q.now))
 	}
 	if leaf, ok := q.Subtree.RandomLeaf(); ok && nat.Compatible(&q.asker, &leaf.Contact) {

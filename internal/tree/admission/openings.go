@@ -11,8 +11,8 @@ import (
 	"umbra/internal/tuning"
 )
 
-// waiting sums up the viewers that wait for this node's picture, as far as its twin in the small picture's tree knows of them.
-func (d *Desk) waiting(now unit.Instant) (none waitlist.Figures) {
+// waiting sums up the viewers that wait for this node's picture, as far as its counterpart in the small picture's tree knows of them.
+func (d *Admitter) waiting(now unit.Instant) (none waitlist.Figures) {
 	if list := d.Subtree.Waitlist(now); list != nil {
 		return list.Waiting(now)
 	}
@@ -22,7 +22,7 @@ func (d *Desk) waiting(now unit.Instant) (none waitlist.Figures) {
 // OfferOpenings sends spare permits down the small picture's tree, and returns those that are for the node's own viewer.
 // The origin offers what it has beyond the reserve. A relay offers what its summary has had no room for, so it calls this after sending that.
 // The head of a large branch has more of those than waiters below it, and sends the rest up the small tree.
-func (d *Desk) OfferOpenings(now unit.Instant) []wire.Offer {
+func (d *Admitter) OfferOpenings(now unit.Instant) []wire.Offer {
 	list, pool := d.Subtree.Waitlist(now), &d.Subtree.Pool
 	if list == nil || pool.Len() == 0 {
 		return nil
@@ -63,7 +63,7 @@ func (d *Desk) OfferOpenings(now unit.Instant) []wire.Offer {
 }
 
 // closedToWaiters returns the classes whose permits may not go to a waiter that brings no room.
-func (d *Desk) closedToWaiters(now unit.Instant, class wire.ReachClass, waiting *waitlist.Figures) wire.ReachClasses {
+func (d *Admitter) closedToWaiters(now unit.Instant, class wire.ReachClass, waiting *waitlist.Figures) wire.ReachClasses {
 	switch {
 	case d.Hold.On() || d.Node.Bulletins.Newest.Late:
 		return wire.AllClasses

@@ -183,7 +183,7 @@ func (s *Screen) look(now unit.Instant) {
 	}
 	s.visits.learn(self.Addr.Addr())
 	s.visits.follow(s.node.OwnServers())
-	if s.node.Twin == nil {
+	if s.node.Counterpart == nil {
 		s.feeds[chunk.Small] = feed{}
 	}
 	if now >= s.slowUntil {

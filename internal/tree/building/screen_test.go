@@ -60,7 +60,7 @@ type receiverFunc func(unit.Instant) Reception
 func (f receiverFunc) Reception(now unit.Instant) Reception { return f(now) }
 
 func (r *screenRig) getsSmall(how receiverFunc) {
-	r.gets.HasSmall, r.node.Twin = true, newNode(id(1), &r.out)
+	r.gets.HasSmall, r.node.Counterpart = true, newNode(id(1), &r.out)
 	r.Attach(chunk.Small, how)
 }
 

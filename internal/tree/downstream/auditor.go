@@ -12,7 +12,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// auditor times the bursts with which children and guests measure their upload, and holds each child's claim against what it has shown.
+// auditor times the bursts with which children and rendezvous clients measure their upload, and holds each child's claim against what it has shown.
 type auditor struct {
 	node     *local.Node
 	children *Children

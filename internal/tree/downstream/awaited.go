@@ -57,10 +57,10 @@ func (a *awaited) reached(at unit.Instant) {
 	}
 }
 
-// noteTwin takes the other picture's children as a sign that the origin's line works. Those who wait there ask it nothing.
-func (cs *Children) noteTwin(now unit.Instant, twin *Children) {
+// noteCounterpart takes the other picture's children as a sign that the origin's line works. Those who wait there ask it nothing.
+func (cs *Children) noteCounterpart(now unit.Instant, counterpart *Children) {
 	a := &cs.awaited
-	if a.awayAt != 0 && twin.count(func(ch *child) bool { return ch.link.gotAt.Sub(a.awayAt) > tuning.SuspectAfter }) > 0 {
+	if a.awayAt != 0 && counterpart.count(func(ch *child) bool { return ch.link.gotAt.Sub(a.awayAt) > tuning.SuspectAfter }) > 0 {
 		a.awayAt, a.backAt, a.mutedAt = 0, now, 0
 	}
 }

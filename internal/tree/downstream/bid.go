@@ -17,9 +17,9 @@ import (
 type bid struct {
 	*Children
 	*wire.Attach
-	now   unit.Instant
-	asker *wire.Contact
-	twin  *Children // of the other picture, or nil
+	now         unit.Instant
+	asker       *wire.Contact
+	counterpart *Children // of the other picture, or nil
 }
 
 // judge returns the terms on which the asker gets a lease, and the child that holds its room, if one does.
@@ -89,13 +89,13 @@ func (b *bid) fellowOrphan() *child {
 	if !n.Small() || b.Intent != wire.Need || !b.orphaned() || b.roomInNeed() > 0 || !b.needLasts(b.now) {
 		return nil
 	}
-	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || !b.twin.mayLook(b.now) {
+	if !n.Position.Full.Has(nat.ClassOf(b.asker)) || !b.counterpart.mayLook(b.now) {
 		return nil
 	}
-	if own := b.twin.named(b.asker.ID); own != nil && own.staying() && own.settled() && own.rank.Size <= 1 {
+	if own := b.counterpart.named(b.asker.ID); own != nil && own.staying() && own.settled() && own.rank.Size <= 1 {
 		return own
 	}
-	return b.twin.firstToGo(func(ch *child) bool {
+	return b.counterpart.firstToGo(func(ch *child) bool {
 		return ch.intent >= wire.Displaced && ch.rank.Size <= 1 && ch.settled() && b.neededSince.Sub(ch.lease.Since()) < 2*tuning.LoanLasts
 	})
 }
@@ -174,7 +174,7 @@ func (b *bid) slowMoves() int {
 
 // smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.
 func (b *bid) smallComesFirst() bool {
-	return b.twin != nil && b.twin.node.Small() && b.twin.needLasts(b.now) && b.twin.node.Position.Full != 0
+	return b.counterpart != nil && b.counterpart.node.Small() && b.counterpart.needLasts(b.now) && b.counterpart.node.Position.Full != 0
 }
 
 // mayBorrow reports whether the asker may be fed on credit: the tree is full for it, and it is in need or has others below it.

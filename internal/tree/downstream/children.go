@@ -26,12 +26,12 @@ import (
 type child struct {
 	lease   ledger.Lease
 	link    *link
-	seat    uint16 // its number among its siblings, for routes
+	label   uint16 // its number among its siblings, for routes
 	rank    wire.Rank
 	summary *wire.Summary    // nil until it has settled here
 	waiters *waitlist.Branch // nil until it has told of any
 
-	// The sender's state.
+	// The scheduler's state.
 	out      lane.Sender
 	path     lane.Path
 	outage   lane.Outage
@@ -86,7 +86,7 @@ func (ch *child) movable(to *wire.Contact) bool {
 type Children struct {
 	node            *local.Node
 	list            []*child    // largest subtree first
-	seats           []*child    // by seat, less one; nil where that is free
+	labels          []*child    // by label, less one; nil where that is free
 	looks           unit.Bucket // one byte for each child that requests have had it look at
 	looksForWaiters unit.Bucket // the same, for openings
 
@@ -175,7 +175,7 @@ func (cs *Children) holderOf(lease *ledger.Lease) *child {
 	if lease == nil {
 		return nil
 	}
-	return cs.inSeat(lease.Seat)
+	return cs.labelled(lease.Label)
 }
 
 // named returns the child with an ID, or nil.
@@ -226,21 +226,21 @@ func (cs *Children) fromRandom() iter.Seq[*child] {
 	}
 }
 
-func (cs *Children) inSeat(seat uint16) *child {
-	if seat == 0 || int(seat) > len(cs.seats) {
+func (cs *Children) labelled(label uint16) *child {
+	if label == 0 || int(label) > len(cs.labels) {
 		return nil
 	}
-	return cs.seats[seat-1]
+	return cs.labels[label-1]
 }
 
 func (cs *Children) add(now unit.Instant, ch *child) {
-	free := len(cs.seats)
+	free := len(cs.labels)
 	if free == len(cs.list) {
-		cs.seats = append(cs.seats, nil)
+		cs.labels = append(cs.labels, nil)
 	} else {
-		free = slices.Index(cs.seats, nil)
+		free = slices.Index(cs.labels, nil)
 	}
-	cs.seats[free], ch.seat, ch.lease.Seat = ch, uint16(free+1), uint16(free+1)
+	cs.labels[free], ch.label, ch.lease.Label = ch, uint16(free+1), uint16(free+1)
 	ch.link.child, ch.link.client = ch, 0
 	if i := cs.promisedTo(ch.id(), ch.intent); i >= 0 {
 		cs.promises = slices.Delete(cs.promises, i, i+1)
@@ -263,7 +263,7 @@ func (cs *Children) sort() {
 func (cs *Children) remove(gone *child) {
 	gone.link.child = nil
 	i := slices.Index(cs.list, gone)
-	cs.list, cs.seats[gone.seat-1] = slices.Delete(cs.list, i, i+1), nil
+	cs.list, cs.labels[gone.label-1] = slices.Delete(cs.list, i, i+1), nil
 	gone.lease.End()
 }
 

@@ -30,7 +30,7 @@ func (cs *Children) measure() {
 }
 
 func (cs *Children) measureBudget() {
-	if cs.node.Twin != nil {
+	if cs.node.Counterpart != nil {
 		cs.node.Account.Ledger.Refresh()
 	}
 	cs.node.UpdateAccount()
@@ -51,12 +51,12 @@ func (cs *Children) updateCredit(now unit.Instant, source Source) {
 	cs.leafDelay = source.InHand(now) - tuning.EnoughToMove
 	if n.Small() {
 		cs.leafDelay -= smallTrails
-	} else if n.Twin != nil && n.Position.IsRoot() {
+	} else if n.Counterpart != nil && n.Position.IsRoot() {
 		cs.leafDelay = min(cs.leafDelay, originLends)
 	}
 	cs.noteLateChild(now, source.InHand(now))
 	if !n.Wanted() || n.Position.IsRoot() || cs.backlogged(now) || source.Late(now) {
 		cs.steadySince = now
 	}
-	n.Brimful = now.Sub(cs.steadySince) > tuning.LoanLasts && (n.Brimful || cs.count((*child).leaf) >= tuning.LeavesToFill)
+	n.NoHeadroom = now.Sub(cs.steadySince) > tuning.LoanLasts && (n.NoHeadroom || cs.count((*child).leaf) >= tuning.LeavesToFill)
 }

@@ -50,13 +50,13 @@ type Downstream struct {
 	// Late says that the node trailed the origin in the last round.
 	Late bool
 
-	node     *local.Node
-	twin     *Downstream // of the node's twin, or nil
-	source   Source
-	sender   sender
-	requests requests
-	mover    mover
-	auditor  auditor
+	node        *local.Node
+	counterpart *Downstream // of the node's counterpart, or nil
+	source      Source
+	scheduler   scheduler
+	requests    requests
+	mover       mover
+	auditor     auditor
 }
 
 // Init prepares d.
@@ -64,10 +64,10 @@ func (d *Downstream) Init(node *local.Node, source Source) {
 	d.node, d.source = node, source
 	d.Children = Children{node: node}
 	d.Subtree = Subtree{node: node, source: source, children: &d.Children}
-	d.sender = sender{node: node, children: &d.Children}
+	d.scheduler = scheduler{node: node, children: &d.Children}
 	d.auditor = auditor{node: node, children: &d.Children}
 	d.mover = mover{node: node, source: source, children: &d.Children, subtree: &d.Subtree}
-	d.requests = requests{node: node, source: source, children: &d.Children, subtree: &d.Subtree, sender: &d.sender, mover: &d.mover}
+	d.requests = requests{node: node, source: source, children: &d.Children, subtree: &d.Subtree, scheduler: &d.scheduler, mover: &d.mover}
 }
 
 // link is the role of a connection that another peer has dialled.
@@ -75,7 +75,7 @@ type link struct {
 	*conn.Conn
 	child *child // nil unless the stream goes down this connection
 
-	client   wire.Intent // Standby or Guest, if that was granted
+	client   wire.Intent // Standby or Rendezvous, if that was granted
 	clientOf identity.ID // the parent of a peer that uses this node as its standby
 
 	try      uint8        // of the newest request
@@ -139,7 +139,7 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 	if m.Got != l.got {
 		l.got, l.gotAt = m.Got, now
 	}
-	if d.sender.onReport(now, ch, m) {
+	if d.scheduler.onReport(now, ch, m) {
 		d.node.Counters.Congestions++
 		d.node.Rounds.Now(now)
 		d.source.Congested(now)
@@ -156,7 +156,7 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	wasChild := l.child != nil
 	awaited := wasChild && l.child.lease.Successor() != nil
 	d.node.Conns.Drop(now, l.Conn)
-	if wasChild && m.Failed && d.Children.Staying() == 0 && (d.twin == nil || d.twin.Children.Staying() == 0) {
+	if wasChild && m.Failed && d.Children.Staying() == 0 && (d.counterpart == nil || d.counterpart.Children.Staying() == 0) {
 		d.source.Deserted(now)
 	}
 	if wasChild && m.Swap {
@@ -176,10 +176,10 @@ func (d *Downstream) Closed(c *conn.Conn) {
 }
 
 // Stored offers a new slice to the children.
-func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) { d.sender.stored(now, s) }
+func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) { d.scheduler.stored(now, s) }
 
 // Send sends what the uplink allows, and returns when there may be more to send.
-func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.sender.send(now) }
+func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.scheduler.send(now) }
 
 // TimeProbe takes a probe from a neighbour that is measuring its upload.
 func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
@@ -202,9 +202,9 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
-	n.Guests = d.requests.clients(wire.Guest)
+	n.RendezvousClients = d.requests.clients(wire.Guest)
 	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Guest, d.Subtree.booked)
-	d.Subtree.TakesGuests = n.MostClients(wire.Guest) > n.Limits.MaxClients && !d.requests.booked(wire.Guest, false)
+	d.Subtree.TakesClients = n.MostClients(wire.Guest) > n.Limits.MaxClients && !d.requests.booked(wire.Guest, false)
 	d.Late = d.source.Late(now)
 	d.tellUplink(now)
 	if !n.Position.IsRoot() {
@@ -213,8 +213,8 @@ func (d *Downstream) Round(now unit.Instant) {
 	} else {
 		d.Children.noteOutage(now)
 	}
-	if d.twin != nil {
-		d.Children.noteTwin(now, &d.twin.Children)
+	if d.counterpart != nil {
+		d.Children.noteCounterpart(now, &d.counterpart.Children)
 	}
 	d.Children.updateCredit(now, d.source)
 	d.mover.shed(now)
@@ -262,7 +262,7 @@ func (d *Downstream) DropAll(now unit.Instant) {
 // while slices are waiting or messages have filled a declared upload, and nearly all of it otherwise.
 func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
 	share := tuning.ArchiveFill
-	if !d.node.Uplink.Ample && (d.sender.waiting() || d.twin != nil && d.twin.sender.waiting()) || d.node.Uplink.NearlySpent() {
+	if !d.node.Uplink.Ample && (d.scheduler.waiting() || d.counterpart != nil && d.counterpart.scheduler.waiting()) || d.node.Uplink.NearlySpent() {
 		share = tuning.ArchiveFloor
 	}
 	return d.node.Uplink.BesideMessages(max(capacity.Times(share), tuning.ArchiveTrickle, d.node.ArchiveSlot()))

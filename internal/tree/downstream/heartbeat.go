@@ -51,7 +51,7 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	} else {
 		m.Fallbacks = p.Outside.Sample(st.node.Rand, wire.MaxFallbacks)
 	}
-	if st.node.Twin != nil && st.children.Len() > mostLooks && ch.rank.Size <= 1 && len(st.node.Full().Serving) > 1 {
+	if st.node.Counterpart != nil && st.children.Len() > mostLooks && ch.rank.Size <= 1 && len(st.node.Full().Serving) > 1 {
 		m.Fallbacks = slices.DeleteFunc(m.Fallbacks, func(o wire.Offer) bool { return int(o.Room)*orphansPerSlot < st.children.Len() })
 	}
 	if ch.rank.Slots > 0 || ch.rank.Size > 1 || ch.summary == nil || p.Scarce&nat.ServedBy(new(st.node.Conns.NAT.Self())) != 0 {
@@ -65,7 +65,7 @@ func (st *Subtree) demandFrom(ch *child) (demand wire.ByClass[uint32]) {
 	for class := range wire.ReachClassCount {
 		if all := st.totals.Classes[class].Room; ch.summary != nil && all > 0 {
 			share := min(1, float64(ch.summary.Classes[class].Room)/float64(all))
-			wanted := tuning.DemandMargin*float64(st.node.Position.Demand[class]) + st.deskDemand[class]
+			wanted := tuning.DemandMargin*float64(st.node.Position.Demand[class]) + st.ownDemand[class]
 			demand[class] = uint32(min(wanted*share+0.5, wire.MaxCount))
 		}
 	}

@@ -14,11 +14,11 @@ import (
 
 // mover asks children to find another parent: when the upload no longer feeds them all, and when a better peer takes one's place.
 type mover struct {
-	node     *local.Node
-	source   Source
-	children *Children
-	subtree  *Subtree
-	twin     *mover // of the other picture, or nil
+	node        *local.Node
+	source      Source
+	children    *Children
+	subtree     *Subtree
+	counterpart *mover // of the other picture, or nil
 
 	clearAt       unit.Instant // when clearOpenHost next acts
 	overfullSince unit.Instant // zero while the children fit the usual slots
@@ -26,10 +26,10 @@ type mover struct {
 
 // of returns the mover of the picture that a child gets.
 func (mv *mover) of(ch *child) *mover {
-	if mv.children.inSeat(ch.seat) == ch {
+	if mv.children.labelled(ch.label) == ch {
 		return mv
 	}
-	return mv.twin
+	return mv.counterpart
 }
 
 // invite asks a child to move: to the given places, or else to others that this node knows of. It does nothing if there is no place.
@@ -91,16 +91,16 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now, cs.list)
-	unfit := mv.twin != nil && !mv.node.Account.Ledger.Fits()
+	unfit := mv.counterpart != nil && !mv.node.Account.Ledger.Fits()
 	if unfit {
-		mv.twin.children.measure()
+		mv.counterpart.children.measure()
 	}
 	if !mv.node.Quitting {
 		mv.node.Account.Ledger.Settle(now)
 	}
 	mv.tellAll(now)
-	if unfit { // some of the twin's children may have to go
-		mv.twin.tellAll(now)
+	if unfit { // some of the counterpart's children may have to go
+		mv.counterpart.tellAll(now)
 	}
 	// Credit runs out, and a full upload would take a minute to clear a long backlog. So one child at a time moves, if there is room.
 	overfull := cs.Staying() > mv.node.MostFed() || cs.backlogged(now) && cs.Staying() > cs.slotsWithHeadroom()
@@ -143,7 +143,7 @@ func (mv *mover) clearOpenHost(now unit.Instant) {
 // movesDue returns how many of the children beyond the slots are asked to move together. A server may owe the small picture hundreds of slots.
 func (mv *mover) movesDue() int {
 	const turns = 3
-	if mv.node.Twin == nil {
+	if mv.node.Counterpart == nil {
 		return 1
 	}
 	return 1 + (mv.children.Staying()-mv.node.Slots())/turns
@@ -165,7 +165,7 @@ func (mv *mover) move(now unit.Instant, count int) {
 // placeOfItsOwn returns a free slot that nobody else is sent to, for a child that makes room at an open host. A server asks
 // hundreds to move at once, and they would otherwise all try the few highest places that it knows.
 func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
-	if mv.twin == nil || ch.rank.Size >= tuning.LargeSubtree || !mv.node.Conns.NAT.Open() {
+	if mv.counterpart == nil || ch.rank.Size >= tuning.LargeSubtree || !mv.node.Conns.NAT.Open() {
 		return nil
 	}
 	return mv.subtree.TakePermit(now, nil, permit.Want{Asker: &ch.link.Peer.Contact, Closed: wire.StrictIPv4.Set(), First: true})

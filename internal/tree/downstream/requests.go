@@ -10,15 +10,15 @@ import (
 	"umbra/internal/tuning"
 )
 
-// requests answers peers that ask this node to be their parent, their standby or their assistant.
+// requests answers peers that ask this node to be their parent, their standby or their rendezvous peer.
 type requests struct {
-	node     *local.Node
-	source   Source
-	children *Children
-	subtree  *Subtree
-	sender   *sender
-	mover    *mover
-	// granted has each standby and guest, and perhaps some that no longer are.
+	node      *local.Node
+	source    Source
+	children  *Children
+	subtree   *Subtree
+	scheduler *scheduler
+	mover     *mover
+	// granted has each standby and rendezvous client, and perhaps some that no longer are.
 	granted []*link
 }
 
@@ -65,8 +65,8 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		r.children.measure()
 	}
 	b := bid{Children: r.children, Attach: m, now: now, asker: &l.Peer.Contact}
-	if r.mover.twin != nil {
-		b.twin = r.mover.twin.children
+	if r.mover.counterpart != nil {
+		b.counterpart = r.mover.counterpart.children
 	}
 	terms, holder := b.judge()
 	if terms == ledger.Refused {
@@ -79,9 +79,9 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		held = &holder.lease
 	}
 	r.node.Account.Grant(now, &ch.lease, b.rank(), terms, held)
-	r.sender.start(now, ch, m)
+	r.scheduler.start(now, ch, m)
 	r.children.add(now, ch)
-	r.sender.added(now, ch)
+	r.scheduler.added(now, ch)
 	if holder != nil || terms == ledger.OnCredit && m.Rank.Size > 1 {
 		r.children.displacedAt = now
 	}
@@ -94,7 +94,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	return wire.Granted
 }
 
-// grantClient answers a request to be a standby, or to be the assistant of a guest.
+// grantClient answers a request to be a standby, or to be the rendezvous peer of a rendezvous client.
 //
 // Standbys are overbooked, because different parents seldom fail together. But siblings lose
 // their parent at the same moment, so the children of one parent may book only the room that there is.
@@ -131,13 +131,13 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	return wire.Granted
 }
 
-// booked reports whether the node has all the standbys or guests that it takes. Once it has been, that lasts until half have gone.
+// booked reports whether the node has all the standbys or rendezvous clients that it takes. Once it has been, that lasts until half have gone.
 func (r *requests) booked(kind wire.Intent, was bool) bool {
 	clients, most := r.clients(kind), r.node.MostClients(kind)
 	return clients >= most || was && clients > most/2
 }
 
-// clients returns the number of the node's standbys, or of its guests.
+// clients returns the number of the node's standbys, or of its rendezvous clients.
 func (r *requests) clients(kind wire.Intent) int {
 	return r.countClients(func(l *link) bool { return l.client == kind })
 }

@@ -107,7 +107,7 @@ func (cs *Children) roomInNeed() int { return cs.node.MostKept() - cs.node.Accou
 // viewers that nobody else can feed, so those do not go to a viewer of the full picture that has others to turn to.
 func (cs *Children) roomFor(orphan *wire.Contact) int {
 	n := cs.node
-	if n.Twin != nil && !n.Small() && n.Conns.NAT.Open() && !nat.NeedsOpen(orphan) && !n.Position.IsRoot() {
+	if n.Counterpart != nil && !n.Small() && n.Conns.NAT.Open() && !nat.NeedsOpen(orphan) && !n.Position.IsRoot() {
 		return n.SafeSlots() - n.Account.Booked()
 	}
 	return cs.room()

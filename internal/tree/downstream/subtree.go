@@ -22,17 +22,17 @@ import (
 type Subtree struct {
 	// Pool holds the permits that have reached the node.
 	Pool permit.Pool
-	// TakesGuests says that the node is open, has a large upload, and can assist more peers.
-	TakesGuests bool
+	// TakesClients says that the node is open, has a large upload, and can assist more peers.
+	TakesClients bool
 	// SendUp sends openings to the parent, and TakeOwn gives some to the node's own viewer. Only a viewer's small node has them.
 	SendUp  func(now unit.Instant, m *wire.Openings)
 	TakeOwn func(now unit.Instant, offers []wire.Offer)
 
-	node     *local.Node
-	source   Source
-	children *Children
-	twin     *Subtree // in the other picture's tree, or nil
-	ownWait  waitlist.Branch
+	node        *local.Node
+	source      Source
+	children    *Children
+	counterpart *Subtree // in the other picture's tree, or nil
+	ownWait     waitlist.Branch
 
 	totals  wire.Totals
 	evicted uint32 // of totals.Size, those who hang below a child that the upload does not feed, or are one
@@ -40,11 +40,11 @@ type Subtree struct {
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
 	offeredFree uint16
-	booked      bool // from when it has all the standbys or guests that it takes, until half have gone
+	booked      bool // from when it has all the standbys or rendezvous clients that it takes, until half have gone
 
-	// What the node's own desk wants: permits a second, and the joiners a second that it can answer.
-	deskDemand wire.ByClass[float64]
-	deskRoom   int
+	// What the node's own admitter wants: permits a second, and the joiners a second that it can answer.
+	ownDemand wire.ByClass[float64]
+	ownRoom   int
 }
 
 // Totals returns the figures of the last round.
@@ -64,9 +64,9 @@ func (st *Subtree) Fed() int { return st.children.count((*child).counts) }
 // SpareUpload returns the upload that the children leave.
 func (st *Subtree) SpareUpload() unit.Rate { return st.node.SpareUpload() }
 
-// SetDesk says how many permits a second the node wants to hand out, and how many joiners a second it can answer.
-func (st *Subtree) SetDesk(demand wire.ByClass[float64], room int) {
-	st.deskDemand, st.deskRoom = demand, room
+// SetDemand says how many permits a second the node wants to hand out, and how many joiners a second it can answer.
+func (st *Subtree) SetDemand(demand wire.ByClass[float64], room int) {
+	st.ownDemand, st.ownRoom = demand, room
 }
 
 // SelfOffer describes this node. It shows no room unless the node is fit to take children.
@@ -234,7 +234,7 @@ func (st *Subtree) gather(ch *child) {
 		}
 	}
 	for _, c := range ch.summary.Climbers {
-		route, ok := c.Route.Through(ch.seat)
+		route, ok := c.Route.Through(ch.label)
 		if c.Route == 0 { // the child itself, which may climb only on an upload that it has shown
 			c.Rank, ok = ch.rank, ch.audit.tested() || ch.rank.Slots == 0
 			// An overbooked relay could give the place that it leaves to nobody, nor take it back.
@@ -248,8 +248,8 @@ func (st *Subtree) gather(ch *child) {
 
 // Advise passes advice one hop down its route.
 func (st *Subtree) Advise(now unit.Instant, m wire.Advice) {
-	seat, rest := m.Route.Next()
-	if ch := st.children.inSeat(seat); ch != nil {
+	label, rest := m.Route.Next()
+	if ch := st.children.labelled(label); ch != nil {
 		m.Route = rest
 		st.node.Conns.Send(now, ch.link.Conn, &m)
 	}
@@ -302,7 +302,7 @@ func (st *Subtree) entries(now unit.Instant, self *wire.Offer) []wire.Entry {
 		return entries
 	}
 	stock := st.Pool.Stock()
-	room := uint8(min(stock[nat.ClassOf(&self.Contact)], st.deskRoom, tuning.MostEntryRoom))
+	room := uint8(min(stock[nat.ClassOf(&self.Contact)], st.ownRoom, tuning.MostEntryRoom))
 	for _, way := range [...]*wire.Way{self.Other, &self.Way} {
 		if way != nil && way.Reach == wire.Open {
 			entries = slices.Insert(entries, 0, wire.Entry{Addr: way.Addr, Room: room})

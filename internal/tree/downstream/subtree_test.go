@@ -33,7 +33,7 @@ func TestOnlyLargeBranchesAndServersClimbInACrowdThatIsShortOfRoom(t *testing.T)
 		"a home in a full club":        {chunk.Full, local.Position{Audience: 100, Full: wire.AllClasses}, home, true},
 		"a home on the small picture":  {chunk.Small, local.Position{Audience: 10_000}, home, false},
 	} {
-		n := &local.Node{Tuning: &tuning.Default, Position: test.position, Twin: new(local.Node)}
+		n := &local.Node{Tuning: &tuning.Default, Position: test.position, Counterpart: new(local.Node)}
 		n.Conns.Picture = test.picture
 		st := Subtree{node: n, source: inTime{}, children: &Children{node: n}}
 		st.Promote(1, &test.rank)

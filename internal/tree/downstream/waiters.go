@@ -14,10 +14,10 @@ import (
 
 // Waitlist returns the subtree that this node's free slots can be offered to, or nil.
 func (st *Subtree) Waitlist(now unit.Instant) *Subtree {
-	if st.twin == nil || st.node.Small() || !st.source.Flowing(now) {
+	if st.counterpart == nil || st.node.Small() || !st.source.Flowing(now) {
 		return nil
 	}
-	return st.twin
+	return st.counterpart
 }
 
 // SetOwnWait says how the node's own viewer waits. Nil says that it does not.

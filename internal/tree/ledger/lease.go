@@ -42,8 +42,8 @@ func (s State) String() string {
 type Lease struct {
 	// MoveTime is what the child needs to find another parent. The node sets it before it asks the ledger for a decision.
 	MoveTime time.Duration
-	// Seat is the node's own number for the child.
-	Seat uint16
+	// Label is the node's own number for the child.
+	Label uint16
 
 	silent     bool
 	ended      bool

@@ -24,7 +24,7 @@ func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
 	}
 	rate := upload.Times(handshakeShare)
 	switch {
-	case n.Position.IsRoot() && n.Twin != nil && n.Crowd() > tuning.MostCallers: // such a crowd has servers to ask
+	case n.Position.IsRoot() && n.Counterpart != nil && n.Crowd() > tuning.MostCallers: // such a crowd has servers to ask
 		rate = 0
 	case n.Uplink.Reduced():
 		rate = min(rate, spare)

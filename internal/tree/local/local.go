@@ -32,8 +32,8 @@ type Node struct {
 	// Rate is the stream's. It is zero until known.
 	Rate unit.Rate
 
-	// Twin is the process's node in the other picture's tree, or nil.
-	Twin *Node
+	// Counterpart is the process's node in the other picture's tree, or nil.
+	Counterpart *Node
 	// Named says that the node is a server which viewers know by its address: from the roster, or else from the link.
 	Named bool
 	// Serving are the servers that viewers are assigned to. Only a server's full node knows them.
@@ -52,10 +52,10 @@ type Node struct {
 	Entries   EntryList
 	Stamps    stamp.Batcher
 	Counters  Counters
-	// Account holds the children's leases, in a ledger that the twin shares.
+	// Account holds the children's leases, in a ledger that the counterpart shares.
 	Account *ledger.Account
-	// Guests is how many peers used the node as their assistant in the last round.
-	Guests int
+	// RendezvousClients is how many peers used the node as their rendezvous peer in the last round.
+	RendezvousClients int
 	// Joiners is how many ask the node for a place in a second.
 	Joiners int
 	// ServersSilent says that the origin was the first to answer this viewer, though it had asked the servers in the link long before.
@@ -68,8 +68,8 @@ type Node struct {
 	Narrow bool
 	// Stall is how long the node's line has lately held datagrams back. They then arrive faster than the line carries them.
 	Stall time.Duration
-	// Brimful says that the tree has long been full, and that the node keeps no upload for its children to catch up with.
-	Brimful bool
+	// NoHeadroom says that the tree has long been full, and that the node keeps no upload for its children to catch up with.
+	NoHeadroom bool
 	// Archiving says that the node is an origin which is sending keepers the seconds that wait on its disk.
 	Archiving bool
 	// KeepsArchiveSlot says that those seconds come before joiners and climbers.

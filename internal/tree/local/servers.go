@@ -9,10 +9,10 @@ import (
 
 // Crowd returns the peers in both pictures' trees, as far as the process knows.
 func (n *Node) Crowd() uint32 {
-	if n.Twin == nil {
+	if n.Counterpart == nil {
 		return n.Position.Audience
 	}
-	return n.Position.Audience + n.Twin.Position.Audience
+	return n.Position.Audience + n.Counterpart.Position.Audience
 }
 
 // ServersFor returns the servers that are assigned to a viewer. Only a server knows any.

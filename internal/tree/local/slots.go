@@ -14,7 +14,7 @@ type Limits struct {
 	MinSlots, MaxSlots int
 	// MaxChildren bounds the children of both pictures together.
 	MaxChildren int
-	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their assistant.
+	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their rendezvous peer.
 	MaxClients int
 	// Lends says that the slots are only for viewers that must move, and not for joiners or climbers.
 	Lends bool
@@ -48,7 +48,7 @@ func (n *Node) slotsOf(rate unit.Rate, cost float64) int {
 // budget returns the upload that is counted for slots.
 func (n *Node) budget() unit.Rate { return n.Uplink.Capacity().Times(1 - n.Limits.Reserve) }
 
-// slotsBeside returns how many children the node's upload feeds beside so many of the twin's.
+// slotsBeside returns how many children the node's upload feeds beside so many of the counterpart's.
 func (n *Node) slotsBeside(others int, cost float64) int {
 	return n.slotsLeft(n.budget(), others, cost)
 }
@@ -60,14 +60,14 @@ func (n *Node) offeredBeside(others int, cost float64) int {
 
 func (n *Node) slotsLeft(left unit.Rate, others int, cost float64) int {
 	if others > 0 {
-		left -= tuning.Feed(n.Twin.Rate, min(cost, n.Tuning.SafeCost)) * unit.Rate(others)
+		left -= tuning.Feed(n.Counterpart.Rate, min(cost, n.Tuning.SafeCost)) * unit.Rate(others)
 	}
 	return max(0, min(n.slotsOf(left, cost), n.Allowed(n.Limits.MaxChildren)-others))
 }
 
 // safeCost returns the least that the node counts for a child that it takes for good.
 func (n *Node) safeCost() float64 {
-	if n.Brimful {
+	if n.NoHeadroom {
 		return n.Tuning.FullCost
 	}
 	return n.Tuning.SafeCost
@@ -86,26 +86,26 @@ func (n *Node) SafeSlots() int {
 }
 
 // leastKept returns how many children the ledger keeps whatever the upload. It counts those of both pictures toward MinSlots.
-func (n *Node) leastKept() int { return max(0, n.Limits.MinSlots-n.twinsChildren()) }
+func (n *Node) leastKept() int { return max(0, n.Limits.MinSlots-n.counterpartsChildren()) }
 
 // MostKept returns the most children that the node feeds for good, with the free room of both pictures. Only viewers that must move get that far.
 func (n *Node) MostKept() int {
-	return max(n.leastKept(), n.slotsBeside(n.leftToTwin(), n.safeCost()))
+	return max(n.leastKept(), n.slotsBeside(n.leftToCounterpart(), n.safeCost()))
 }
 
 // ForOrphans returns how many children the node offers to take, if they have lost their parents. One that is in need gets up to MostKept.
 // While whole slots are short, a small node offers none of the free ones, because one small child would spoil a slot for the full picture.
 func (n *Node) ForOrphans() int {
-	if n.Small() && n.Twin.Position.Tight && !n.Conns.NAT.Open() {
+	if n.Small() && n.Counterpart.Position.Tight && !n.Conns.NAT.Open() {
 		return n.SafeSlots()
 	}
-	offered := max(n.leastKept(), n.offeredBeside(n.leftToTwin(), n.safeCost()))
+	offered := max(n.leastKept(), n.offeredBeside(n.leftToCounterpart(), n.safeCost()))
 	return max(offered, min(n.Account.Counted(), n.MostKept()))
 }
 
 // MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
-	return max(n.leastKept(), n.slotsBeside(n.leftToTwin(), n.Tuning.FullCost))
+	return max(n.leastKept(), n.slotsBeside(n.leftToCounterpart(), n.Tuning.FullCost))
 }
 
 // UpdateAccount gives the ledger the present budget, and the present cost of a child.

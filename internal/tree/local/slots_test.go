@@ -13,8 +13,8 @@ import (
 	"umbra/internal/tuning"
 )
 
-// twins returns the two nodes of a peer in a tight tree, which is asked to keep the given share of its whole slots.
-func twins(upload unit.Rate, share float64) (full, small *Node) {
+// counterparts returns the two nodes of a peer in a tight tree, which is asked to keep the given share of its whole slots.
+func counterparts(upload unit.Rate, share float64) (full, small *Node) {
 	full = &Node{Tuning: &tuning.Default, Limits: &ViewerLimits, Rate: 2 * unit.Mbps, Account: new(ledger.Ledger).Open(), Uplink: new(lane.Uplink)}
 	full.Conns.NAT, full.Position.Tight = nat.New(identity.ID{}, wire.Open), true
 	full.Uplink.Declare(upload)
@@ -33,7 +33,7 @@ func feed(n *Node, children int) {
 	}
 }
 
-func TestTwinsDivideOneUpload(t *testing.T) {
+func TestCounterpartsDivideOneUpload(t *testing.T) {
 	// 10 Mbps is four whole slots, and a remainder of two small ones.
 	for _, test := range []struct {
 		name                string
@@ -46,7 +46,7 @@ func TestTwinsDivideOneUpload(t *testing.T) {
 		{"but none that a viewer holds", 0.5, 4, 0, [2]int{2, 2}, [2]int{4, 2}},
 		{"a slot that small orphans have broken takes no joiner of either picture", 0, 3, 4, [2]int{3, 2}, [2]int{3, 9}},
 	} {
-		full, small := twins(10*unit.Mbps, test.share)
+		full, small := counterparts(10*unit.Mbps, test.share)
 		feed(full, test.full)
 		feed(small, test.small)
 		slots, most := [2]int{full.Slots(), small.Slots()}, [2]int{full.MostKept(), small.MostKept()}
@@ -56,8 +56,8 @@ func TestTwinsDivideOneUpload(t *testing.T) {
 	}
 }
 
-func originTwins(upload unit.Rate) (full, small *Node) {
-	full, small = twins(upload, 0)
+func originCounterparts(upload unit.Rate) (full, small *Node) {
+	full, small = counterparts(upload, 0)
 	limits := OriginLimits
 	limits.MinSlots = 0
 	full.Limits, small.Limits = &OriginLimits, &limits
@@ -70,7 +70,7 @@ func originTwins(upload unit.Rate) (full, small *Node) {
 func TestAnOriginTakesNoOrphanThatItsLedgerWouldSendAway(t *testing.T) {
 	for _, upload := range []unit.Rate{unit.Mbps, 3 * unit.Mbps, 6 * unit.Mbps, 20 * unit.Mbps} {
 		for _, fullFirst := range []bool{false, true} {
-			second, first := originTwins(upload)
+			second, first := originCounterparts(upload)
 			if fullFirst {
 				first, second = second, first
 			}
@@ -84,19 +84,19 @@ func TestAnOriginTakesNoOrphanThatItsLedgerWouldSendAway(t *testing.T) {
 }
 
 func TestSmallOrphansLeaveAnOriginsLastFullSlot(t *testing.T) {
-	full, small := originTwins(6 * unit.Mbps)
+	full, small := originCounterparts(6 * unit.Mbps)
 	feed(small, small.MostKept())
 	if feed(full, 1); !full.Account.Ledger.Fits() {
 		t.Errorf("%d small children leave no room for the full picture", small.Account.Booked())
 	}
-	if _, small = originTwins(unit.Mbps); small.MostKept() == 0 {
+	if _, small = originCounterparts(unit.Mbps); small.MostKept() == 0 {
 		t.Error("an origin that cannot send the full picture keeps its upload from the small one")
 	}
 }
 
 func TestWaitingSecondsLeaveASmallOriginItsUploadForCatchingUp(t *testing.T) {
 	for upload, gets := range map[unit.Rate]bool{6 * unit.Mbps: false, 8 * unit.Mbps: true} {
-		full, _ := originTwins(upload)
+		full, _ := originCounterparts(upload)
 		full.Archiving = true
 		if feed(full, 2); full.ArchiveSlot() > 0 != gets {
 			t.Errorf("at %v, the archive gets %v while slices wait", upload, full.ArchiveSlot())

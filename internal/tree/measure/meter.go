@@ -53,7 +53,7 @@ type Meter struct {
 
 	headroom headroom
 
-	hemmedUntil unit.Instant // zero until the node has needed the origin to time it
+	wantsOriginUntil unit.Instant // zero until the node has needed the origin to time it
 }
 
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
@@ -79,16 +79,16 @@ func (m *Meter) allowed() bool { return !m.viewer.HasChildren() || m.doubted }
 // Doubt says that the figure may be too low, so that even a relay measures again.
 func (m *Meter) Doubt(now unit.Instant) { m.due, m.doubted = now, true }
 
-// Hemmed reports whether the node wants the origin to time it, because its figure may be only that of a partner's narrow downlink.
-func (m *Meter) Hemmed(now unit.Instant) bool { return now < m.hemmedUntil }
+// WantsOrigin reports whether the node wants the origin to time it, because its figure may be only that of a partner's narrow downlink.
+func (m *Meter) WantsOrigin(now unit.Instant) bool { return now < m.wantsOriginUntil }
 
-// noteHemmed takes the partner of a new figure, and whether its downlink may have kept the figure low.
-func (m *Meter) noteHemmed(now unit.Instant, partner *conn.Conn, low bool) {
+// noteLowFigure takes the partner of a new figure, and whether its downlink may have kept the figure low.
+func (m *Meter) noteLowFigure(now unit.Instant, partner *conn.Conn, low bool) {
 	switch n := m.node; {
-	case m.hemmedUntil != 0:
-		m.hemmedUntil = now
-	case low && partner.Peer.ID != n.Conns.OriginID && n.Position.Audience < tuning.HemmedAudience && !n.Conns.NAT.Traits().Browser:
-		m.hemmedUntil = now.Add(tuning.HemmedFor)
+	case m.wantsOriginUntil != 0:
+		m.wantsOriginUntil = now
+	case low && partner.Peer.ID != n.Conns.OriginID && n.Position.Audience < tuning.OriginTimesUpTo && !n.Conns.NAT.Traits().Browser:
+		m.wantsOriginUntil = now.Add(tuning.WantOriginFor)
 		m.Doubt(now)
 	}
 }
@@ -173,7 +173,7 @@ func (m *Meter) topFor(stream unit.Rate) unit.Rate {
 
 func (m *Meter) start(now unit.Instant) {
 	n, partners := m.node, m.viewer.Partners()
-	if m.Hemmed(now) {
+	if m.WantsOrigin(now) {
 		partners = [3]*conn.Conn{m.viewer.Origin()}
 	}
 	// While the uplink is already queueing, someone else in the home needs it.
@@ -219,7 +219,7 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 		case upload != 0:
 			m.headroom.expect(!answer.Outpaced || ample)
 			m.finish(now, upload, ample)
-			m.noteHemmed(now, c, !answer.Outpaced && !ample && upload < m.node.Rate.Times(tuning.HemmedBelow))
+			m.noteLowFigure(now, c, !answer.Outpaced && !ample && upload < m.node.Rate.Times(tuning.DoubtFigureBelow))
 		case !m.proving:
 			m.viewer.MeasuredAtLeast(now, m.prober.Rate()/2)
 		}
@@ -240,7 +240,7 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	m.misses, m.best = 0, max(m.best, upload)
 	m.doubted = !ample && upload < m.best.Times(tuning.DoubtBelow)
 	// A partner that was stalled makes a figure too low. Checking a low one costs only a few datagrams.
-	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil && n.Twin == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
+	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil && n.Counterpart == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
 		m.repeatLater(now)
 	}
 	if m.second = first && !ample && n.Conns.NAT.Traits().Browser; m.second {

@@ -25,7 +25,7 @@ const handful = tuning.ProbedSlots / 2
 // backstopsPerUse is about how many backstops are handed out for each that takes a slot. The others are not counted as gone.
 const backstopsPerUse = 3
 
-// mostOverbooked is how many permits a desk draws by lot for one slot, if it has no others. Many go unused, and a chance is better than a referral.
+// mostOverbooked is how many permits an admitter draws by lot for one slot, if it has no others. Many go unused, and a chance is better than a referral.
 const mostOverbooked = 3
 
 // Pool holds the permits that have reached a node, one batch for each relay. Each permit is passed to the parent or
@@ -238,7 +238,7 @@ type Want struct {
 	Evenly bool
 	// First says that the asker comes before other joiners, so it may have a permit that has been passed on.
 	First bool
-	// Lot, if it is not nil, chooses by chance, and numbers the permit by chance. Desks that share a batch then seldom give out the same slot, and never the same permit.
+	// Lot, if it is not nil, chooses by chance, and numbers the permit by chance. Admitters that share a batch then seldom give out the same slot, and never the same permit.
 	Lot *rand.Rand
 	// Via, with Lot, is an introducer that the asker is connected to already.
 	Via netip.AddrPort
@@ -309,7 +309,7 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	if best == nil {
 		return wire.Offer{}, false
 	}
-	if w.Batch && w.First { // both desks hand it out
+	if w.Batch && w.First { // both admitters hand it out
 		o := best.aged(now)
 		o.Free = min((best.Free-best.given+1)/2, handful)
 		best.given += o.Free / 2

@@ -110,7 +110,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 
 func (v *Viewer) join(now unit.Instant) {
 	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Line: v.cfg.Line}
-	v.viewer = v.Full.NewTwin(now, cfg, smallEnv{smallSink{&v.screen}, v.network})
+	v.viewer = v.Full.NewCounterpart(now, cfg, smallEnv{smallSink{&v.screen}, v.network})
 	v.viewer.StandInFor(now, v.Full)
 	v.small, v.fullIntroduces = v.viewer, v.Full.Introduces
 }

@@ -85,7 +85,7 @@ func (u *Upstream) onWelcome(now unit.Instant, m ask.Answer) {
 	case ask.TryOffersToVacate:
 		u.finder.Vacate(now, m.Offers)
 	case ask.WaitInQueue:
-		u.assistant.Keep(now, u.Meter)
+		u.rendezvous.Keep(now, u.Meter)
 	}
 }
 

@@ -47,7 +47,7 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 		r.Downlink = u.line.Downlink.Most()
 	}
 	if l != nil {
-		r.Introducer = u.node.Conns.Contact(u.assistant.Link.Connection(), l.Conn, u.standby.Link.Connection()).Via
+		r.Introducer = u.node.Conns.Contact(u.rendezvous.Link.Connection(), l.Conn, u.standby.Link.Connection()).Via
 	}
 	return r
 }

@@ -14,11 +14,11 @@ type measured struct{ *Upstream }
 
 func (u measured) Partners() [3]*conn.Conn {
 	usable := u.beyondLine
-	return [3]*conn.Conn{usable(u.parent.Link.Connection()), usable(u.standby.Link.Connection()), usable(u.assistant.Link.Connection())}
+	return [3]*conn.Conn{usable(u.parent.Link.Connection()), usable(u.standby.Link.Connection()), usable(u.rendezvous.Link.Connection())}
 }
 
 func (u measured) Origin() *conn.Conn {
-	for _, l := range [...]*parent.Link{u.parent.Link, u.assistant.Link} {
+	for _, l := range [...]*parent.Link{u.parent.Link, u.rendezvous.Link} {
 		if l != nil && l.ID() == u.node.Conns.OriginID {
 			return u.beyondLine(l.Conn)
 		}
@@ -34,11 +34,11 @@ func (u measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
 
 func (u measured) HasChildren() bool { return u.down.Children.Staying() > 0 }
 
-// MeasureMissed replaces a queued joiner's assistant when measuring against it keeps failing.
+// MeasureMissed replaces a queued joiner's rendezvous peer when measuring against it keeps failing.
 func (u measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
 	u.asker.ExpectNoSlots()
-	if partner != nil && partner == u.assistant.Link.Connection() && u.parent.Link == nil && !u.Meter.Hemmed(now) && misses%tuning.MissesPerAssistant == 0 {
-		u.assistant.Replace(now)
+	if partner != nil && partner == u.rendezvous.Link.Connection() && u.parent.Link == nil && !u.Meter.WantsOrigin(now) && misses%tuning.MissesPerRendezvous == 0 {
+		u.rendezvous.Replace(now)
 	}
 }
 

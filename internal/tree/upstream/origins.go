@@ -14,7 +14,7 @@ import (
 func (u *Upstream) ExemptFromWitnessing() { u.witness.Exempt = true }
 
 // Witness returns the proof that the viewer shows to an origin, which may have lost its disk, or nil.
-func (u *Upstream) Witness() *chunk.Proof { return u.witness.Proof(u.finder.Twin) }
+func (u *Upstream) Witness() *chunk.Proof { return u.witness.Proof(u.finder.Counterpart) }
 
 // Adopting tells an origin that is becoming the parent of an end. It may have restarted on an old disk, and been dialled before it was asked anything.
 func (u viewer) Adopting(now unit.Instant, l *parent.Link) {

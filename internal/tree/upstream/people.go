@@ -12,7 +12,7 @@ import (
 // Speaks implements count.Viewer.
 func (u viewer) Speaks(now unit.Instant) bool {
 	if u.node.Small() {
-		return u.twin.countsInSmall(now)
+		return u.counterpart.countsInSmall(now)
 	}
 	return !u.countsInSmall(now)
 }
@@ -48,7 +48,7 @@ func (u viewer) Stuck(now unit.Instant) (why wire.Stuck) {
 
 // NeedsSmall implements count.Viewer.
 func (u viewer) NeedsSmall(now unit.Instant) bool {
-	return u.node.Small() && (u.twin.rest.Forgone || u.twin.LineIsSlow(now))
+	return u.node.Small() && (u.counterpart.rest.Forgone || u.counterpart.LineIsSlow(now))
 }
 
 // Children implements count.Viewer, for those indoors and outside.

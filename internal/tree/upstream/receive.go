@@ -57,8 +57,8 @@ func (u *Upstream) measureLine(now unit.Instant, l *parent.Link, p *wire.Packet,
 	mayBeWindow := n.Conns.NAT.Traits().OverTCP && !n.Small()
 	u.line.Downlink.Arrived(now, p.Size(), l.NewestQueue(), n.Rate, mayBeWindow)
 	if n.Small() {
-		u.line.AcquitIfWide(&u.twin.line, u.twin.parent.Link != nil)
-		u.twin.line.CarriedBeside(now, p.Size())
+		u.line.AcquitIfWide(&u.counterpart.line, u.counterpart.parent.Link != nil)
+		u.counterpart.line.CarriedBeside(now, p.Size())
 	}
 	if _, lost := l.Counts(); !mayBeWindow || u.rest.HasSmall { // a mistake then costs only the full picture, until the next try
 		u.line.Shortfall.Met(l.NewestQueue()-n.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
@@ -144,13 +144,13 @@ func (u *Upstream) onReply(now unit.Instant, l *parent.Link, m *wire.Reply) {
 		u.finder.Answered(now, l, m)
 	case u.standby.Awaits(l):
 		u.standby.Answered(now, l, m)
-	case u.assistant.Awaits(l):
-		u.assistant.Answered(now, l, m)
+	case u.rendezvous.Awaits(l):
+		u.rendezvous.Answered(now, l, m)
 	case m.Answer != wire.Granted:
 		u.node.Conns.Close(now, l.Conn)
 	default:
 		u.standby.Renewed(now, l)
-		u.assistant.Renewed(now, l)
+		u.rendezvous.Renewed(now, l)
 	}
 }
 
@@ -162,7 +162,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 	}
 	u.finder.Forget(l)
 	u.standby.Release(l)
-	u.assistant.Release(l)
+	u.rendezvous.Release(l)
 	if u.parent.Closed(now, l) {
 		u.finder.ParentLost(now)
 	}

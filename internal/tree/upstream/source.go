@@ -37,7 +37,7 @@ func (u source) Deserted(now unit.Instant) {
 
 // Advertise lets a peer that has no place yet show its room, because it may be given one for that.
 func (u source) Advertise(now unit.Instant) (wire.Contact, bool) {
-	self := u.node.Conns.Contact(u.assistant.Link.Connection(), u.assistant.TwinsIntroducer().Connection(), u.parent.Link.Connection(), u.standby.Link.Connection())
+	self := u.node.Conns.Contact(u.rendezvous.Link.Connection(), u.rendezvous.CounterpartsIntroducer().Connection(), u.parent.Link.Connection(), u.standby.Link.Connection())
 	return self, u.standing.Detached() || self.Reachable() && u.takesJoiners(now)
 }
 

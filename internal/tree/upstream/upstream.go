@@ -10,7 +10,7 @@
 //	standing  what the viewer tells others of itself
 //	search    dialling and asking candidates
 //	ask       questions to entry peers, servers and the origin
-//	booking   the standby and the assistant
+//	booking   the standby and the rendezvous peer
 //	finder    the search for a parent, which drives the state machine
 //	rest      leaving the tree when the line is too slow
 //	clock     the origin's time
@@ -48,30 +48,30 @@ import (
 
 // Upstream is one node's way to the stream. It must not be copied after Init.
 type Upstream struct {
-	Meter *measure.Meter // the twin shares it
+	Meter *measure.Meter // the counterpart shares it
 	// Restocked takes the batches of permits that answer Restock.
 	Restocked func(now unit.Instant, batches []wire.Offer)
 	Notes     *notes.Reader // nil if nobody reads them here
 
-	node     *local.Node
-	down     *downstream.Downstream
-	player   *playout.Player
-	verifier chunk.Verifier
-	twin     *Upstream // the last that was paired with this one
+	node        *local.Node
+	down        *downstream.Downstream
+	player      *playout.Player
+	verifier    chunk.Verifier
+	counterpart *Upstream // the last that was paired with this one
 
-	state     state.Machine
-	line      line.Line
-	parent    parent.Parent
-	standing  standing.Standing
-	asker     ask.Asker
-	standby   booking.Standby
-	assistant booking.Assistant
-	finder    finder.Finder
-	rest      rest.Rest
-	clock     clock.Setter
-	counter   count.Counter
-	witness   witness.Witness
-	sharing   sharing.Claim
+	state      state.Machine
+	line       line.Line
+	parent     parent.Parent
+	standing   standing.Standing
+	asker      ask.Asker
+	standby    booking.Standby
+	rendezvous booking.Rendezvous
+	finder     finder.Finder
+	rest       rest.Rest
+	clock      clock.Setter
+	counter    count.Counter
+	witness    witness.Witness
+	sharing    sharing.Claim
 
 	indoors  indoors
 	lateness lateness
@@ -92,7 +92,7 @@ func (u *Upstream) Init(now unit.Instant, n *local.Node, down *downstream.Downst
 	u.asker.Config = ask.Config{Node: n, Player: player, Verifier: verifier, State: m, Line: l, Parent: p, Standing: s, Guide: guide, Viewer: v}
 	bookings := booking.Config{Node: n, Down: down, State: m, Line: l, Parent: p, Standing: s, Asker: a, Guide: guide, Viewer: v}
 	u.standby.Init(bookings)
-	u.assistant.Init(bookings, &u.sharing)
+	u.rendezvous.Init(bookings, &u.sharing)
 	u.finder.Init(now, finder.Config{Node: n, Player: player, Down: down, State: m, Line: l, Parent: p, Standing: s, Asker: a, Standby: &u.standby, Guide: guide, Viewer: v}, u.Meter)
 	u.rest.Config = rest.Config{Node: n, Player: player, Down: down, State: m, Line: l, Parent: p, Finder: &u.finder}
 	u.clock.Config = clock.Config{Node: n, Player: player, Verifier: verifier, Line: l, Parent: p, Origin: a}
@@ -113,7 +113,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.player.Held = u.player.Held || u.heldForLate() || u.line.Shortfall.Suspect()
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.finder.Watch(now),
-		u.finder.Advance(now), u.standby.Advance(now), u.assistant.Advance(now),
+		u.finder.Advance(now), u.standby.Advance(now), u.rendezvous.Advance(now),
 		u.asker.Advance(now), u.clock.Advance(now), u.finder.Nack(now), u.witness.Testify(now), u.readNotes(now),
 	)
 }
@@ -134,12 +134,12 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.finder.Report(now)
 	u.counter.Advance(now, true)
 	u.finder.KeepStandby(now)
-	u.assistant.Keep(now, u.Meter)
+	u.rendezvous.Keep(now, u.Meter)
 	n.Conns.SparesStrangers = u.standing.Detached() && n.SafeSlots() > 0 && !n.Conns.NAT.Open() && !n.Conns.NAT.Traits().Browser
 	if u.parent.Link != nil {
 		n.Conns.TestReach(now, u.parent.Link.Conn, u.standby.Link.Connection())
-	} else if u.assistant.Link != nil {
-		n.Conns.TestReach(now, u.assistant.Link.Conn, nil)
+	} else if u.rendezvous.Link != nil {
+		n.Conns.TestReach(now, u.rendezvous.Link.Conn, nil)
 	}
 	u.asker.Round(now, len(u.finder.Attempts) > 0 && !u.finder.HasAsked(), u.clock.Wanted(now))
 	u.finder.MakeRoom(now)
@@ -155,7 +155,7 @@ func (u *Upstream) sumUp(now unit.Instant) {
 	u.indoors.feeder.AddTo(&totals)
 	u.down.Subtree.Update(now, totals)
 	if u.node.Small() {
-		u.down.Subtree.SetOwnWait(now, u.twin.waitlistFigures(now))
+		u.down.Subtree.SetOwnWait(now, u.counterpart.waitlistFigures(now))
 	}
 	var climber *wire.Rank
 	if u.finder.MayClimb(now) && u.line.Downlink.Limit(now) == 0 && !u.node.Narrow && u.node.Uplink.Capacity() != 0 {
@@ -167,8 +167,8 @@ func (u *Upstream) sumUp(now unit.Instant) {
 // Woke says that the machine slept, so that the origin's time must be asked for again.
 func (u *Upstream) Woke(now unit.Instant) {
 	u.player.Clock.Unset()
-	if u.twin != nil { // it may have left its tree, and then nobody else tells it
-		u.twin.player.Clock.Unset()
+	if u.counterpart != nil { // it may have left its tree, and then nobody else tells it
+		u.counterpart.player.Clock.Unset()
 	}
 	u.standing.FailedChildren(now)
 }

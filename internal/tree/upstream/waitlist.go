@@ -10,7 +10,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// listing is a viewer's place in the waitlist for the full picture. It belongs to the full picture's node, and the small twin speaks for it.
+// listing is a viewer's place in the waitlist for the full picture. It belongs to the full picture's node, and the small counterpart speaks for it.
 type listing struct {
 	// A viewer that has had an opening is off the list until backAt, and for longer each time that it has to come back.
 	backAt  unit.Instant
@@ -31,7 +31,7 @@ func (u *Upstream) waitlisted(now unit.Instant) bool {
 		return false
 	}
 	// An opening is chosen for a whole class, and may not suit this viewer. A small audience can afford to ask for one that does.
-	return u.listing.backoff == 0 && u.state.Intent() == wire.Join || u.twin.node.Position.Audience >= tuning.SmallAudience
+	return u.listing.backoff == 0 && u.state.Intent() == wire.Join || u.counterpart.node.Position.Audience >= tuning.SmallAudience
 }
 
 // Waitlisted implements ask.Viewer.
@@ -57,7 +57,7 @@ func (u *Upstream) goesFirst(now unit.Instant) bool {
 // Only those can use its slots, so it cannot win a place by adopting the holder. But each that it feeds leaves a slot for somebody else.
 func (u *Upstream) feedsOpenViewers() bool {
 	n := u.node
-	return u.twin.node.Position.Audience > tuning.LargeCrowd && n.SafeSlots() >= tuning.SymmetricSlots && nat.NeedsOpen(new(n.Conns.NAT.Self()))
+	return u.counterpart.node.Position.Audience > tuning.LargeCrowd && n.SafeSlots() >= tuning.SymmetricSlots && nat.NeedsOpen(new(n.Conns.NAT.Self()))
 }
 
 // waitlistFigures returns the viewer's own part of the waitlist, or nil.
@@ -83,7 +83,7 @@ func (u *Upstream) onOpenings(now unit.Instant, l *parent.Link, m *wire.Openings
 	if l != u.parent.Link || !u.node.Small() {
 		return
 	}
-	u.twin.TakeOpenings(now, u.down.Subtree.PassOpenings(now, m.List))
+	u.counterpart.TakeOpenings(now, u.down.Subtree.PassOpenings(now, m.List))
 }
 
 func (u *Upstream) sendOpenings(now unit.Instant, m *wire.Openings) {

@@ -24,7 +24,7 @@ func TestAStrongRelayBehindASymmetricNATGoesFirstInACrowd(t *testing.T) {
 		n.Conns.NAT = nat.New(n.ID, wire.Symmetric)
 		n.Uplink.Measured(test.upload, false)
 		small := &Upstream{node: &local.Node{Position: local.Position{Audience: test.audience}}}
-		u := &Upstream{twin: small}
+		u := &Upstream{counterpart: small}
 		u.Init(1, n, new(downstream.Downstream), new(playout.Player), nil, nil, true)
 		u.down.Init(n, nil)
 		if u.goesFirst(1) != test.first {

@@ -241,7 +241,7 @@ func (a *Asker) Hurried() bool { return a.hurriedOnce }
 
 // hurry has a joiner that has been without any picture for too long ask once for open relays, which are the quickest to reach.
 func (a *Asker) hurry(now unit.Instant) {
-	full := a.Standing.Twin
+	full := a.Standing.Counterpart
 	if a.Node.Small() && !a.hurriedOnce && a.State.Joins() && a.Standing.Person && full.Newcomer() && now.Sub(full.Born) >= tuning.HurryAfter {
 		a.hurriedOnce, a.hurried = true, true
 		a.putFirstIfValid(a.smallAt)

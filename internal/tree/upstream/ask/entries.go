@@ -46,9 +46,9 @@ func appendNew(addrs []netip.AddrPort, addr netip.AddrPort) []netip.AddrPort {
 // Named returns the entry peers in the link. The caller must not change them.
 func (a *Asker) Named() []netip.AddrPort { return a.named }
 
-// FollowTwin has a new node in the small picture's tree first ask a peer that the full one has a way to. Its other entry peers come last.
+// FollowCounterpart has a new node in the small picture's tree first ask a peer that the full one has a way to. Its other entry peers come last.
 // forgone says that the user wants no full picture.
-func (a *Asker) FollowTwin(full *Asker, forgone bool) {
+func (a *Asker) FollowCounterpart(full *Asker, forgone bool) {
 	a.observer, a.compared = full.observer, full.compared
 	a.toldOfSmall, a.guesses = true, forgone && !full.smallAt.IsValid() && len(a.entries) == 0
 	for _, entry := range full.entries {

@@ -26,7 +26,7 @@ type supply struct {
 
 // LookAround asks the origin for entry peers that the node can refer joiners to.
 func (a *Asker) LookAround(now unit.Instant) {
-	if a.Node.Twin == nil || now.Sub(a.lookedAt) >= lookAroundEvery {
+	if a.Node.Counterpart == nil || now.Sub(a.lookedAt) >= lookAroundEvery {
 		a.lookedAt = now
 		a.AskOrigin(now, wire.ToLookAround)
 	}

@@ -1,4 +1,4 @@
-// Package booking keeps a viewer's connections that carry no stream: to its standby and to its assistant.
+// Package booking keeps a viewer's connections that carry no stream: to its standby and to its rendezvous peer.
 package booking
 
 import (

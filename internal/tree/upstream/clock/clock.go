@@ -39,7 +39,7 @@ type Config struct {
 // Setter sets a viewer's clock.
 type Setter struct {
 	Config
-	Twin *Setter // the other picture's, or nil
+	Counterpart *Setter // the other picture's, or nil
 
 	open    []timeRequest
 	due     unit.Instant // when the clock should next be set
@@ -134,8 +134,8 @@ func (t *Setter) OnStamp(now unit.Instant, m *wire.Stamp) (set bool) {
 		t.due = now.Add(t.refine.Next(n.Rand, time.Second, tuning.LastRetry))
 	}
 	n.Conns.OriginID = signed.Origin
-	if t.Twin != nil {
-		t.Twin.overhear(now, asked, signed)
+	if t.Counterpart != nil {
+		t.Counterpart.overhear(now, asked, signed)
 	}
 	return true
 }

@@ -50,13 +50,13 @@ type Counter struct {
 	Config
 	Relay census.Relay
 
-	twin     *Counter
-	losses   playout.LossMeter
-	untold   uint32       // seconds that were lost, and are not in a count yet
-	filled   uint32       // likewise, the lost seconds that the other picture played
-	passedAt unit.Instant // when counts last went to a parent or to the origin
-	repeatAt unit.Instant
-	counted  census.Person // only the full node's is used
+	counterpart *Counter
+	losses      playout.LossMeter
+	untold      uint32       // seconds that were lost, and are not in a count yet
+	filled      uint32       // likewise, the lost seconds that the other picture played
+	passedAt    unit.Instant // when counts last went to a parent or to the origin
+	repeatAt    unit.Instant
+	counted     census.Person // only the full node's is used
 
 	// While the viewer has no parent, its counts go to one party: this server, or the origin if it is zero.
 	server netip.AddrPort
@@ -73,13 +73,15 @@ type Counter struct {
 	waitToldAt   unit.Instant
 }
 
-// Pair makes c, which is new, the small picture's twin of full.
-func (c *Counter) Pair(full *Counter) { c.twin, full.twin, c.passedAt = full, c, c.Standing.Born }
+// Pair makes c, which is new, the small picture's counterpart of full.
+func (c *Counter) Pair(full *Counter) {
+	c.counterpart, full.counterpart, c.passedAt = full, c, c.Standing.Born
+}
 
 // full returns the counter in the full picture's tree.
 func (c *Counter) full() *Counter {
 	if c.Node.Small() {
-		return c.twin
+		return c.counterpart
 	}
 	return c
 }
@@ -87,11 +89,11 @@ func (c *Counter) full() *Counter {
 // clock returns a time that the origin's clock has reached, or zero. A process's two nodes use whichever of their clocks is nearer to it.
 func (c *Counter) clock(now unit.Instant) unit.Instant {
 	reached := c.Player.Clock.Reached(now)
-	if c.Node.Twin == nil || c.twin == nil { // the twin of an origin that has just stood down is a root
+	if c.Node.Counterpart == nil || c.counterpart == nil { // the counterpart of an origin that has just stood down is a root
 		return reached
 	}
 	// If they differ by more, one is from an earlier run of the origin.
-	if other := c.twin.Player.Clock.Reached(now); reached == 0 || other.Sub(reached) < tuning.CountLife {
+	if other := c.counterpart.Player.Clock.Reached(now); reached == 0 || other.Sub(reached) < tuning.CountLife {
 		return max(reached, other)
 	}
 	return reached
@@ -138,8 +140,8 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 		c.filled += min(uint32(filled), census.MostLostAtOnce)
 		picture = wire.Picture{Lost: min(c.untold, 1), Filled: min(c.filled, 1), LagSum: lag, MaxLag: lag}
 		c.untold, c.filled = c.untold-picture.Lost, c.filled-picture.Filled
-	} else if c.Node.Twin != nil && !c.Node.Small() && c.twin != nil {
-		c.twin.untold += min(uint32(c.losses.BeforeOther(player, lost)), census.MostLostAtOnce)
+	} else if c.Node.Counterpart != nil && !c.Node.Small() && c.counterpart != nil {
+		c.counterpart.untold += min(uint32(c.losses.BeforeOther(player, lost)), census.MostLostAtOnce)
 	}
 	c.Relay.CountPlaying(origin, self, picture)
 	if self.Queued > 0 {
@@ -151,7 +153,7 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 
 func (c *Counter) cutOff() bool { return c.Parent.Link == nil || c.Parent.Trouble >= parent.Stuck }
 
-// count has the person counted once in each second: by this node, by its twin, or by the origin while neither knows the time.
+// count has the person counted once in each second: by this node, by its counterpart, or by the origin while neither knows the time.
 func (c *Counter) count(now unit.Instant) {
 	origin, speaks := c.clock(now), c.Viewer.Speaks(now)
 	takes := speaks && c.full().counted.Take(now, origin)

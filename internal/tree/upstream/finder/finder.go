@@ -50,8 +50,8 @@ type Config struct {
 type Finder struct {
 	Config
 	search.Search
-	Meter *measure.Meter
-	Twin  *playout.Player // the other picture's, or nil
+	Meter       *measure.Meter
+	Counterpart *playout.Player // the other picture's, or nil
 
 	// These belong to the search that is under way.
 	retryAt  unit.Instant // when the fallbacks are next tried

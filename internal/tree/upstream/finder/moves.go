@@ -18,7 +18,7 @@ func (f *Finder) MayClimb(now unit.Instant) bool {
 }
 
 // Stay keeps the viewer from moving by choice for a while.
-func (f *Finder) Stay(now unit.Instant) { f.stayUntil = now.Add(tuning.RestAfterMove) }
+func (f *Finder) Stay(now unit.Instant) { f.stayUntil = now.Add(tuning.StayAfterMove) }
 
 // OnLeave starts a move that the parent asks for, or ends a trial with a candidate that has run out of room.
 func (f *Finder) OnLeave(now unit.Instant, l *parent.Link, m *wire.Leave) {

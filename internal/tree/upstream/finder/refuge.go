@@ -28,7 +28,7 @@ func (f *Finder) seekRefuge(now unit.Instant) {
 	r := &f.refuge
 	inHand := f.Player.InHand(now)
 	if f.Standing.StandsIn {
-		inHand = max(inHand, f.Twin.InHand(now))
+		inHand = max(inHand, f.Counterpart.InHand(now))
 	}
 	urgent := f.CutOff() && inHand < tuning.Slipping || inHand < tuning.EnoughToMove
 	if f.Node.Small() && !nat.NeedsOpen(new(f.Node.Conns.NAT.Self())) {

@@ -50,10 +50,10 @@ type Config struct {
 // Rest decides when a viewer rests, and for how long.
 type Rest struct {
 	Config
-	Twin     *Rest      // the other picture's, or nil
-	HasSmall bool       // the viewer can play the small picture meanwhile
-	Width    line.Width // as that shows it
-	Forgone  bool       // the user wants no place in this tree
+	Counterpart *Rest      // the other picture's, or nil
+	HasSmall    bool       // the viewer can play the small picture meanwhile
+	Width       line.Width // as that shows it
+	Forgone     bool       // the user wants no place in this tree
 
 	began, until unit.Instant // of the last rest
 	taken        int          // rests so far
@@ -64,10 +64,10 @@ type Rest struct {
 
 // small returns the Rest of the process's node in the small picture's tree, or nil if it has none.
 func (r *Rest) small() *Rest {
-	if r.Node.Twin == nil {
+	if r.Node.Counterpart == nil {
 		return nil
 	}
-	return r.Twin
+	return r.Counterpart
 }
 
 // Round begins or ends a rest.

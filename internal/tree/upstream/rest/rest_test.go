@@ -18,7 +18,7 @@ func TestARestWaitsForTheSmallPictureOnlyIfTheLineMayHaveMadeItLate(t *testing.T
 	small := &Rest{Config: Config{Player: new(playout.Player), Line: new(line.Line), Parent: &parent.Parent{Link: new(parent.Link)}}}
 	small.Player.Clock.Keep(now, 1)
 	small.Player.Store.Add(&chunk.Slice{SliceHeader: chunk.SliceHeader{Pos: chunk.FirstPos(1), Run: 1, Time: now.Add(-4 * time.Second)}}, false)
-	r := Rest{Config: Config{Node: &local.Node{Twin: new(local.Node)}}, Twin: small, began: now}
+	r := Rest{Config: Config{Node: &local.Node{Counterpart: new(local.Node)}}, Counterpart: small, began: now}
 	for _, c := range []struct {
 		width  line.Width
 		choked time.Duration

@@ -58,18 +58,18 @@ func (s *Claim) lineAddress() (own netip.Addr, origin netip.AddrPort) {
 // Round renews the claim when that is due, and bounds the node's children by it.
 func (s *Claim) Round(now unit.Instant) {
 	n := s.node
-	if n.Small() { // its twin claims the line for both
+	if n.Small() { // its counterpart claims the line for both
 		return
 	}
 	// A building's head has the line, unless a member still has children outside from the time when it was the head.
-	_, twins := n.Account.Beside()
-	member, children := s.guide.Member, n.Account.Leases()+twins
+	_, counterparts := n.Account.Beside()
+	member, children := s.guide.Member, n.Account.Leases()+counterparts
 	if member && children == 0 {
 		n.MostChildren, s.allowed = &s.allowed, 0
 		return
 	}
 	own, origin := s.lineAddress()
-	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0 || n.Twin != nil && n.Twin.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
+	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0 || n.Counterpart != nil && n.Counterpart.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
 	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
 	s.yields = s.yields && affordable

@@ -31,8 +31,8 @@ type Standing struct {
 	Born   unit.Instant // when its user began to wait
 	Person bool         // it is not a server
 	// StandsIn says that this is the small picture's node of a viewer that has been watching, and lacks the full one.
-	StandsIn bool
-	Twin     *Standing // the other picture's, or nil
+	StandsIn    bool
+	Counterpart *Standing // the other picture's, or nil
 
 	c            Config
 	trustedSince unit.Instant // when it started playing, or last failed its children
@@ -102,12 +102,12 @@ func (s *Standing) age(now unit.Instant) time.Duration {
 func (s *Standing) Rank(now unit.Instant) wire.Rank {
 	n := s.c.Node
 	slots := n.Slots()
-	if n.Twin != nil { // slots that are now the other picture's count for as long as children hold them
+	if n.Counterpart != nil { // slots that are now the other picture's count for as long as children hold them
 		slots = max(slots, min(n.Account.Counted(), n.SafeSlots()))
 	}
 	if s.c.Parent.Last.ID.IsZero() {
 		slots = s.Reported(now, n.SafeSlots()) // a joiner's rank matters only when room is short
-		if n.Small() && s.Twin.Newcomer() && len(n.OwnServers()) > 0 && !n.Conns.NAT.Open() && n.Bulletins.Newest.Enough.Has(wire.OverIPv4) {
+		if n.Small() && s.Counterpart.Newcomer() && len(n.OwnServers()) > 0 && !n.Conns.NAT.Open() && n.Bulletins.Newest.Enough.Has(wire.OverIPv4) {
 			slots = 0 // a trial for another's place would delay its first picture by seconds
 		}
 	}

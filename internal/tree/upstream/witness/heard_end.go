@@ -36,9 +36,9 @@ func (w *Witness) Shown(proof *chunk.Proof) {
 }
 
 // Proof returns the proof that the viewer shows to an origin, which may have lost its disk: that of its newest slice, or nil.
-// That is the small picture's if the viewer has had nothing else of the last run. twin is the other picture's player, or nil.
+// That is the small picture's if the viewer has had nothing else of the last run. counterpart is the other picture's player, or nil.
 // It holds back an end that was overruled, since a viewer without a place gets no slice to replace that with.
-func (w *Witness) Proof(twin *playout.Player) *chunk.Proof {
+func (w *Witness) Proof(counterpart *playout.Player) *chunk.Proof {
 	proof := w.saved
 	if newest := w.node.Store.Newest(); newest != nil && newest.Seq >= w.player.Played {
 		proof = new(newest.Proof())
@@ -46,8 +46,8 @@ func (w *Witness) Proof(twin *playout.Player) *chunk.Proof {
 	if proof != nil && w.overruled != nil && *proof == *w.overruled && !w.node.Bulletins.Newest.Ended {
 		proof = w.player.PlayedProof() // it still tells which numbers are taken
 	}
-	if !w.node.Small() && twin != nil {
-		if small := twin.PlayedProof(); small != nil && (proof == nil || small.Epoch() > proof.Epoch()) {
+	if !w.node.Small() && counterpart != nil {
+		if small := counterpart.PlayedProof(); small != nil && (proof == nil || small.Epoch() > proof.Epoch()) {
 			proof = small
 		}
 	}

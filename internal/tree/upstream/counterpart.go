@@ -13,22 +13,22 @@ func (u *Upstream) Pair(full *Upstream) {
 	full.pairParts(u)
 	u.down.Subtree.SendUp, u.down.Subtree.TakeOwn = u.sendOpenings, full.TakeOpenings
 	u.Meter, u.finder.Meter = full.Meter, full.Meter
-	u.Meter.SetTwin(measured{u})
-	u.asker.FollowTwin(&full.asker, full.rest.Forgone)
+	u.Meter.SetCounterpart(measured{u})
+	u.asker.FollowCounterpart(&full.asker, full.rest.Forgone)
 	u.counter.Pair(&full.counter)
 	u.node.Position.Audience = full.node.Position.Audience
 }
 
 func (u *Upstream) pairParts(t *Upstream) {
-	u.twin, u.standing.Twin, u.assistant.Twin, u.finder.Twin, u.rest.Twin, u.clock.Twin = t, &t.standing, &t.assistant, t.player, &t.rest, &t.clock
+	u.counterpart, u.standing.Counterpart, u.rendezvous.Counterpart, u.finder.Counterpart, u.rest.Counterpart, u.clock.Counterpart = t, &t.standing, &t.rendezvous, t.player, &t.rest, &t.clock
 }
 
 // small returns the process's node in the small picture's tree, or nil if it has none or u is that node.
 func (u *Upstream) small() *Upstream {
-	if u.node.Twin == nil || u.node.Small() {
+	if u.node.Counterpart == nil || u.node.Small() {
 		return nil
 	}
-	return u.twin
+	return u.counterpart
 }
 
 // HearsOfSmall reports whether the origin sends a small picture. Until a bulletin has come, an entry peer's word is enough.
@@ -69,8 +69,8 @@ func (u *Upstream) Forgo(now unit.Instant, forgo bool) {
 
 // Clock returns the viewer's clock: that of the picture in whose tree the origin last told the time.
 func (u *Upstream) Clock() *playout.Clock {
-	if u.twin != nil && u.twin.player.Clock.SetAt() > u.player.Clock.SetAt() {
-		return &u.twin.player.Clock
+	if u.counterpart != nil && u.counterpart.player.Clock.SetAt() > u.player.Clock.SetAt() {
+		return &u.counterpart.player.Clock
 	}
 	return &u.player.Clock
 }
@@ -78,8 +78,8 @@ func (u *Upstream) Clock() *playout.Clock {
 // Watching returns how many people watch the broadcast, by the newest bulletin of either picture. It is zero if that is not known.
 func (u *Upstream) Watching() int {
 	newest := &u.node.Bulletins.Newest
-	if u.twin != nil {
-		if theirs := &u.twin.node.Bulletins.Newest; theirs.Run == u.Clock().Run && (theirs.Run != newest.Run || theirs.Time > newest.Time) {
+	if u.counterpart != nil {
+		if theirs := &u.counterpart.node.Bulletins.Newest; theirs.Run == u.Clock().Run && (theirs.Run != newest.Run || theirs.Time > newest.Time) {
 			newest = theirs
 		}
 	}
@@ -88,10 +88,10 @@ func (u *Upstream) Watching() int {
 
 // NewestNotes returns the operator's notes, from whichever picture has brought them last.
 func (u *Upstream) NewestNotes() []byte {
-	if u.twin != nil {
-		own, theirs := u.player.NotesSlice(), u.twin.player.NotesSlice()
+	if u.counterpart != nil {
+		own, theirs := u.player.NotesSlice(), u.counterpart.player.NotesSlice()
 		if theirs != nil && (own == nil || u.signedLater(theirs, own)) {
-			return u.twin.player.Notes()
+			return u.counterpart.player.Notes()
 		}
 	}
 	return u.player.Notes()

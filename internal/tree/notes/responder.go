@@ -1,5 +1,5 @@
 // Package notes brings the operator's notes to viewers that get no stream, such as those in the queue.
-// The notes travel down the tree in signed slices. A Reader fetches the newest of those from the Desk of an entry peer.
+// The notes travel down the tree in signed slices. A Reader fetches the newest of those from the Responder of an entry peer.
 package notes
 
 import (
@@ -14,14 +14,14 @@ import (
 	"umbra/internal/tuning"
 )
 
-// Desk answers Readers, and keeps nothing about them.
-type Desk struct {
+// Responder answers Readers, and keeps nothing about them.
+type Responder struct {
 	budget unit.Bucket
 	digest digest
 }
 
 // Answer answers if the upload allows. newest is the node's newest slice of notes, or nil.
-func (d *Desk) Answer(now unit.Instant, n *local.Node, from netip.AddrPort, m *wire.AskNotes, newest *chunk.Slice) {
+func (d *Responder) Answer(now unit.Instant, n *local.Node, from netip.AddrPort, m *wire.AskNotes, newest *chunk.Slice) {
 	answer := &wire.Notes{Nonce: m.Nonce, From: m.From}
 	if newest != nil {
 		size := len(newest.Raw)

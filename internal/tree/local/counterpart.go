@@ -11,7 +11,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// A process that is in both pictures' trees has a node in each, and each is the other's twin. They have one uplink, one ledger and one
+// A process that is in both pictures' trees has a node in each, and each is the other's counterpart. They have one uplink, one ledger and one
 // knowledge of the NAT. This file says how they divide the free room between their joiners. Orphans of either picture may have all of it.
 
 // originKeepsFull is the number of slots that an origin never gives to the small picture. With fewer, the full tree could hardly change its top.
@@ -37,9 +37,9 @@ type allotment struct {
 	at        unit.Instant
 }
 
-// Pair makes n, which is new, the small twin of full.
+// Pair makes n, which is new, the small counterpart of full.
 func (n *Node) Pair(full *Node) {
-	n.Twin, full.Twin = full, n
+	n.Counterpart, full.Counterpart = full, n
 	n.Uplink, n.Conns.Uplink, n.Account = full.Uplink, full.Uplink, full.Account.Ledger.Open()
 	n.Conns.Pair(&full.Conns)
 }
@@ -47,16 +47,16 @@ func (n *Node) Pair(full *Node) {
 // Unpair undoes Pair, once n has no children.
 func (n *Node) Unpair() {
 	n.Account.Close()
-	n.Twin.Twin, n.Twin.Conns.Twin = nil, nil
+	n.Counterpart.Counterpart, n.Counterpart.Conns.Counterpart = nil, nil
 }
 
 // Small reports whether the node is in the small picture's tree.
-func (n *Node) Small() bool { return n.Conns.Picture == chunk.Small && n.Twin != nil }
+func (n *Node) Small() bool { return n.Conns.Picture == chunk.Small && n.Counterpart != nil }
 
 // Full returns the process's node in the full picture's tree.
 func (n *Node) Full() *Node {
 	if n.Small() {
-		return n.Twin
+		return n.Counterpart
 	}
 	return n
 }
@@ -111,17 +111,17 @@ func (n *Node) worthKeeping(whole int) float64 {
 func (n *Node) allotted(cost float64) int {
 	if !n.Small() {
 		whole := n.offeredBeside(0, cost)
-		if n.Twin == nil && !n.allotment.offered {
+		if n.Counterpart == nil && !n.allotment.offered {
 			return whole
 		}
-		return min(whole-n.kept(whole), n.offeredBeside(n.twinsChildren(), cost))
+		return min(whole-n.kept(whole), n.offeredBeside(n.counterpartsChildren(), cost))
 	}
 	if n.Retiring {
 		return 0
 	}
-	full := n.Twin
+	full := n.Counterpart
 	whole := full.offeredBeside(0, full.safeCost())
-	return n.offeredBeside(max(whole-full.kept(whole), full.Limits.MinSlots, n.twinsChildren()), cost)
+	return n.offeredBeside(max(whole-full.kept(whole), full.Limits.MinSlots, n.counterpartsChildren()), cost)
 }
 
 // refuge returns the upload that a server in the link keeps for orphans which nobody else has taken, while room is short.
@@ -133,27 +133,27 @@ func (n *Node) refuge() unit.Rate {
 	return min(n.budget().Times(n.Tuning.Refuge), full.Rate.Times(float64(full.Position.Audience)/viewersPerRefuge))
 }
 
-func (n *Node) twinsChildren() int {
-	if n.Twin == nil {
+func (n *Node) counterpartsChildren() int {
+	if n.Counterpart == nil {
 		return 0
 	}
-	return n.Twin.Account.Counted()
+	return n.Counterpart.Account.Counted()
 }
 
-// leftToTwin returns how many of the twin's slots no orphan of this node's may have. The full picture's whole tree hangs
+// leftToCounterpart returns how many of the counterpart's slots no orphan of this node's may have. The full picture's whole tree hangs
 // on an origin's last slot, so that stays free even while it has no child there, unless the small picture would then have none.
-func (n *Node) leftToTwin() int {
-	if full := n.Twin; n.Small() && full.offeredBeside(0, full.safeCost()) > full.Limits.MinSlots {
-		return max(n.twinsChildren(), full.Limits.MinSlots)
+func (n *Node) leftToCounterpart() int {
+	if full := n.Counterpart; n.Small() && full.offeredBeside(0, full.safeCost()) > full.Limits.MinSlots {
+		return max(n.counterpartsChildren(), full.Limits.MinSlots)
 	}
-	return n.twinsChildren()
+	return n.counterpartsChildren()
 }
 
 // SpareUpload returns the upload that the children of both pictures leave.
 func (n *Node) SpareUpload() unit.Rate {
 	spare := n.Uplink.Capacity() - n.streaming()
-	if n.Twin != nil {
-		spare -= n.Twin.streaming()
+	if n.Counterpart != nil {
+		spare -= n.Counterpart.streaming()
 	}
 	return spare
 }
@@ -164,8 +164,8 @@ func (n *Node) streaming() unit.Rate {
 
 // ParentQueue returns the longer of the delays that the process's datagrams meet on the way to its parents.
 func (n *Node) ParentQueue() time.Duration {
-	if n.Twin == nil {
+	if n.Counterpart == nil {
 		return n.Position.Queue
 	}
-	return max(n.Position.Queue, n.Twin.Position.Queue)
+	return max(n.Position.Queue, n.Counterpart.Position.Queue)
 }

@@ -49,7 +49,7 @@ func withOneChild(now unit.Instant, out *picturesSent, picture chunk.Picture, vi
 	d.Init(n, nil)
 	n.Account.Grant(now, &ch.lease, ledger.Rank{Claim: ledger.Plain, Size: viewers, Slots: 2}, ledger.InBudget, nil)
 	d.Children.add(now, ch)
-	d.sender.added(now, ch)
+	d.scheduler.added(now, ch)
 	return d
 }
 
@@ -59,9 +59,9 @@ func TestABranchOfTheSmallPictureIsServedBeforeTheFullOne(t *testing.T) {
 		for _, caller := range []chunk.Picture{chunk.Full, chunk.Small} {
 			var out picturesSent
 			full, small := withOneChild(now, &out, chunk.Full, 1, 4*time.Second), withOneChild(now, &out, chunk.Small, viewers, time.Second/2)
-			small.node.Twin, full.node.Twin = full.node, small.node
+			small.node.Counterpart, full.node.Counterpart = full.node, small.node
 			small.Pair(full)
-			[...]*Downstream{chunk.Full: full, chunk.Small: small}[caller].sender.sendData(now)
+			[...]*Downstream{chunk.Full: full, chunk.Small: small}[caller].scheduler.sendData(now)
 			if len(out) == 0 || out[0] != want {
 				t.Errorf("with %d viewers of the small picture, the pictures go out as %v", viewers, out)
 			}

@@ -15,7 +15,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// sender shares the uplink among the children.
+// scheduler shares the uplink among the children.
 //
 // Children that relay come first. Among them the oldest slice goes first, and to the largest subtree first. An orphan that is a
 // little behind thus gets its backlog at once, at a small cost to its new siblings. A child with a longer backlog, or a
@@ -23,10 +23,10 @@ import (
 //
 // Leaves take turns at the rest, because their delay goes no further. None waits so long that it would take its parent for stuck.
 // One that has fallen PriorityBacklog behind is served like the others, unless the tree is full and it still has time in hand.
-type sender struct {
-	node     *local.Node
-	children *Children
-	twin     *sender // of the other picture, whose children take turns with these; or nil
+type scheduler struct {
+	node        *local.Node
+	children    *Children
+	counterpart *scheduler // of the other picture, whose children take turns with these; or nil
 
 	// Each child that has something to get is in ready by its turn, or in held until its own path takes more.
 	// They are lined up afresh once for each new slice or child, and otherwise one at a time.
@@ -43,7 +43,7 @@ const pulseTogether = 16
 const smallCatchUp = 0.25
 
 // start chooses where a new child's stream begins, and its handicap.
-func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
+func (s *scheduler) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.SpareUpload()
 	ch.path.Host = wire.HostOf(ch.link.Peer.Addr.Addr())
@@ -99,7 +99,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 }
 
 // added gives a new child its turn. A server lines the others up afresh only for the next slice.
-func (s *sender) added(now unit.Instant, ch *child) {
+func (s *scheduler) added(now unit.Instant, ch *child) {
 	if !s.children.many() {
 		s.outdated = true
 		return
@@ -109,14 +109,14 @@ func (s *sender) added(now unit.Instant, ch *child) {
 }
 
 // catchesUp reports whether the spare upload would bring a new child from LiveStart(young) to live within that time.
-func (s *sender) catchesUp(spare unit.Rate, young, within time.Duration) bool {
+func (s *scheduler) catchesUp(spare unit.Rate, young, within time.Duration) bool {
 	store, rate := s.node.Store, s.node.Rate
 	first := store.From(store.LiveStart(young))
 	return first != nil && spare >= rate.Times(tuning.QuickStart) && rate.Bytes(store.Tip().Time.Sub(first.Time)) < (spare-rate.Times(tuning.WireCost)).Bytes(within)
 }
 
 // alone reports whether a new child would have the spare upload to itself, because no sibling is catching up.
-func (s *sender) alone(now unit.Instant, ch *child) bool {
+func (s *scheduler) alone(now unit.Instant, ch *child) bool {
 	store := s.node.Store
 	return !slices.ContainsFunc(s.children.newest(), func(sibling *child) bool {
 		next := sibling.out.Next(store)
@@ -125,7 +125,7 @@ func (s *sender) alone(now unit.Instant, ch *child) bool {
 }
 
 // stored offers a new slice to the children.
-func (s *sender) stored(now unit.Instant, slice *chunk.Slice) {
+func (s *scheduler) stored(now unit.Instant, slice *chunk.Slice) {
 	for _, ch := range s.children.list {
 		ch.out.Stored(now, slice)
 	}
@@ -133,13 +133,13 @@ func (s *sender) stored(now unit.Instant, slice *chunk.Slice) {
 }
 
 // waiting reports whether slices are waiting for a child that is thought to be alive.
-func (s *sender) waiting() bool {
+func (s *scheduler) waiting() bool {
 	first := s.ready.first()
 	return first != nil && !first.child.suspect() || s.held.first() != nil
 }
 
 // send sends what the pacer allows, and a pulse to each child that would otherwise hear nothing.
-func (s *sender) send(now unit.Instant) unit.Instant {
+func (s *scheduler) send(now unit.Instant) unit.Instant {
 	fresh := s.outdated
 	next := s.sendData(now)
 	if fresh || now >= s.pulseAt { // a new slice puts the pulses off, which saves a wake-up
@@ -148,7 +148,7 @@ func (s *sender) send(now unit.Instant) unit.Instant {
 	return min(next, s.pulseAt)
 }
 
-func (s *sender) sendPulses(now unit.Instant) {
+func (s *scheduler) sendPulses(now unit.Instant) {
 	every := s.node.Tuning.Pulse
 	s.pulseAt = unit.Never
 	for _, ch := range s.children.list {
@@ -163,16 +163,16 @@ func (s *sender) sendPulses(now unit.Instant) {
 	}
 }
 
-func (s *sender) sendData(now unit.Instant) unit.Instant {
+func (s *scheduler) sendData(now unit.Instant) unit.Instant {
 	uplink := s.node.Uplink
 	for {
 		first := s
 		ch, slice, next := s.nextInLine(now)
-		if s.twin != nil {
-			other, its, due := s.twin.nextInLine(now)
+		if s.counterpart != nil {
+			other, its, due := s.counterpart.nextInLine(now)
 			next = min(next, due)
-			if other != nil && (ch == nil || s.twin.goesFirst(other) || !s.goesFirst(ch) && s.twin.waited() > s.waited()) {
-				first, ch, slice = s.twin, other, its
+			if other != nil && (ch == nil || s.counterpart.goesFirst(other) || !s.goesFirst(ch) && s.counterpart.waited() > s.waited()) {
+				first, ch, slice = s.counterpart, other, its
 			}
 		}
 		if ch == nil {
@@ -188,15 +188,15 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 
 // goesFirst reports whether a child is served before those of the other picture, however long they have waited.
 // A branch of the small picture takes little upload, and its viewers have no other picture to turn to.
-func (s *sender) goesFirst(ch *child) bool {
+func (s *scheduler) goesFirst(ch *child) bool {
 	return s.node.Small() && ch.rank.Size > 1 && !ch.lease.MustGo() && !ch.suspect()
 }
 
 // waited returns how far the turn of the first child in line is before the newest slice. It compares children of the two pictures, which are not equally late.
-func (s *sender) waited() time.Duration { return s.node.Store.Tip().Time.Sub(s.ready.first().at) }
+func (s *scheduler) waited() time.Duration { return s.node.Store.Tip().Time.Sub(s.ready.first().at) }
 
 // serve sends a child one train of a slice.
-func (s *sender) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
+func (s *scheduler) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
 	n := s.node
 	var data wire.Data
 	shape := ch.path.Shape(now)
@@ -218,7 +218,7 @@ func (s *sender) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
 func onWire(slice *chunk.Slice) int { return len(slice.Raw)*9/8 + wire.MaxDatagram/8 }
 
 // nextInLine returns the child to send to and its slice. If there is none, it returns when there may be one.
-func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instant) {
+func (s *scheduler) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instant) {
 	if s.outdated {
 		s.lineUpAll(now)
 	}
@@ -238,7 +238,7 @@ func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instan
 	return nil, nil, held.at
 }
 
-func (s *sender) lineUpAll(now unit.Instant) {
+func (s *scheduler) lineUpAll(now unit.Instant) {
 	s.linedUpAt = now
 	s.ready.clear()
 	s.held.clear()
@@ -250,7 +250,7 @@ func (s *sender) lineUpAll(now unit.Instant) {
 }
 
 // lineUp gives a child a new spot, or none if it has nothing to get.
-func (s *sender) lineUp(now unit.Instant, ch *child) {
+func (s *scheduler) lineUp(now unit.Instant, ch *child) {
 	ch.ticket++
 	slice := ch.out.Next(s.node.Store)
 	if slice == nil || ch.dormant(now) {
@@ -265,7 +265,7 @@ func (s *sender) lineUp(now unit.Instant, ch *child) {
 }
 
 // turn orders children for the uplink; the earliest goes first.
-func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Instant {
+func (s *scheduler) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Instant {
 	tip, children := s.node.Store.Tip(), s.children.list
 	backlog := s.node.Store.Behind(next)
 	ch.handicap = max(min(ch.handicap, backlog+tuning.Yield), backlog-tuning.PriorityBacklog)
@@ -294,13 +294,13 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 }
 
 // adopterLacks reports whether a child is to move below a sibling that will never have a slice.
-func (s *sender) adopterLacks(ch *child, pos chunk.Pos) bool {
+func (s *scheduler) adopterLacks(ch *child, pos chunk.Pos) bool {
 	o := s.children.holderOf(ch.lease.Successor())
 	return o != nil && o.lease.Adopts() && o.out.StartsAfter(pos)
 }
 
 // leafTurn puts a leaf behind the children that relay, until it has waited for LeafWait. The time of the newest slice stands for the present.
-func (s *sender) leafTurn(now unit.Instant, ch *child) unit.Instant {
+func (s *scheduler) leafTurn(now unit.Instant, ch *child) unit.Instant {
 	present := s.node.Store.Tip().Time
 	if now.Sub(ch.servedAt) >= tuning.LeafWait {
 		return present.Add(-2 * tuning.PriorityBacklog)
@@ -309,7 +309,7 @@ func (s *sender) leafTurn(now unit.Instant, ch *child) unit.Instant {
 }
 
 // onReport takes a child's account of what it has received, and reports whether that cut the upload figure.
-func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congested bool) {
+func (s *scheduler) onReport(now unit.Instant, ch *child, m *wire.Report) (congested bool) {
 	if !s.node.Rounds.Stalled(now) { // or the stall would pass for distance, and a child that has left would be fed for seconds
 		ch.link.Echoed(now, &m.Feedback)
 	}
@@ -331,13 +331,13 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 }
 
 // paths lists the paths to the children of both pictures that are thought to be alive.
-func (s *sender) paths(yield func(*lane.Path) bool) {
-	if s.ownPaths(yield) && s.twin != nil {
-		s.twin.ownPaths(yield)
+func (s *scheduler) paths(yield func(*lane.Path) bool) {
+	if s.ownPaths(yield) && s.counterpart != nil {
+		s.counterpart.ownPaths(yield)
 	}
 }
 
-func (s *sender) ownPaths(yield func(*lane.Path) bool) bool {
+func (s *scheduler) ownPaths(yield func(*lane.Path) bool) bool {
 	for _, ch := range s.children.list {
 		if !ch.suspect() && !yield(&ch.path) {
 			return false
