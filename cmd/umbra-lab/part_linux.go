@@ -49,11 +49,8 @@ func (p *partFlags) serve(ctx context.Context, listen string) error {
 	if err != nil {
 		return err
 	}
-	orders, err := net.Listen("tcp", listen)
-	if err != nil {
-		return err
-	}
-	if config.Tunnel, err = part.ListenTunnel(orders.Addr().String()); err != nil {
+	var orders net.Listener
+	if orders, config.Tunnel, err = listenOnOnePort(listen); err != nil {
 		return err
 	}
 	defer config.Tunnel.Close()
@@ -63,6 +60,22 @@ func (p *partFlags) serve(ctx context.Context, listen string) error {
 		return err
 	}
 	return part.Serve(ctx, conn, config)
+}
+
+// listenOnOnePort opens the same port for the orders and the tunnel. With port 0 it tries
+// several, since one that is free for TCP may be taken for UDP.
+func listenOnOnePort(address string) (orders net.Listener, tunnel *net.UDPConn, err error) {
+	const tries = 20
+	for range tries {
+		if orders, err = net.Listen("tcp", address); err != nil {
+			return nil, nil, err
+		}
+		if tunnel, err = part.ListenTunnel(orders.Addr().String()); err == nil {
+			return orders, tunnel, nil
+		}
+		orders.Close()
+	}
+	return nil, nil, err
 }
 
 // isolate runs the command again in namespaces of its own, and exits as that

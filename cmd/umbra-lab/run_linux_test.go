@@ -163,6 +163,7 @@ func (lab labBinary) household(t *testing.T) {
 func (lab labBinary) startPart(t *testing.T) (*exec.Cmd, string) {
 	cmd := exec.CommandContext(t.Context(), string(lab), "part", "--listen", "127.0.0.1:0")
 	out, _ := cmd.StdoutPipe()
+	cmd.Stderr = t.Output()
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
