@@ -123,7 +123,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
 		Named: func(id store.ID) bool { return k.Catalogue.Acknowledgers(id.Short()).Include(k.Self) }, Released: k.released,
-		Holds: k.confirms,
+		Holds: k.confirms, AckTerm: rpc.AckTicks * k.Tick,
 	})
 	if err != nil {
 		return nil, err

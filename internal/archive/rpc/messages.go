@@ -199,6 +199,10 @@ type RegisterReply struct {
 	Place catalogue.Stamp
 }
 
+// AckTicks is how long an ack binds its keeper while no entry lists the shelf. The origin signs an entry only on acks
+// that it asked for less than SignTicks ago, which leaves time for the signing.
+const AckTicks, SignTicks = 20, 15
+
 // Ack is a keeper's signed statement that a shelf is synced to its disk. It holds the shelf's ID, the
 // keeper's machine, and the signature.
 type Ack []byte

@@ -14,7 +14,7 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// entryWait is the longest that the origin may take from an ack to its entry.
+// entryWait is the longest that an entry may take from an ack to this keeper.
 const entryWait = 5 * time.Minute
 
 // errNotAllowed says that the rule keeps the copy.
@@ -36,6 +36,8 @@ type Config struct {
 	Released func() bool
 	// Retiring reports whether the keeper is giving up all of its copies.
 	Retiring func() bool
+	// AckTerm is how long after an ack the origin may still sign an entry on it.
+	AckTerm time.Duration
 	// Now reads a clock that keeps running while the computer sleeps.
 	Now func() time.Duration
 }
@@ -76,21 +78,23 @@ func (g *Guard) Sweep() {
 	maps.DeleteFunc(g.awaited, func(_ store.ID, until time.Duration) bool { return until <= now })
 }
 
-// Acknowledge must succeed before the keeper gives the origin an ack. A copy that is listed already could
-// otherwise give way as an extra one, between the ack and the new entry that names this keeper.
+// Acknowledge must succeed before the keeper gives the origin an ack. The ack binds the keeper as an entry that names it would.
+// Otherwise the copy could give way before that entry comes: a listed one as an extra copy, and any other as an abandoned upload.
+// The second can go only by a current list, which has the entry once it is signed, so that ack need only bind until then.
 func (g *Guard) Acknowledge(id store.ID) error {
+	term := g.cfg.AckTerm
 	if g.cfg.Listed(id) {
-		until := g.cfg.Now() + entryWait
-		g.mu.Lock()
-		g.awaited[id] = until
-		g.mu.Unlock()
+		term = entryWait
 	}
+	g.mu.Lock()
+	g.awaited[id] = max(g.awaited[id], g.cfg.Now()+term)
+	g.mu.Unlock()
 	return g.Promise(id)
 }
 
 func (g *Guard) named(id store.ID) bool {
 	g.mu.Lock()
-	_, awaited := g.awaited[id]
+	awaited := g.awaited[id] > g.cfg.Now()
 	g.mu.Unlock()
 	return awaited || g.cfg.Named(id)
 }
@@ -136,6 +140,7 @@ type Attempt struct {
 	half      *store.HeldHalf // nil for a whole copy
 	keepsFile bool            // see KeepFile
 	current   bool            // see NoteCurrent
+	acked     bool            // an ack was still binding when the attempt began, so a list from then may lack its entry
 
 	mu        sync.Mutex
 	challenge rpc.FullChallenge
@@ -151,6 +156,7 @@ func (g *Guard) Begin(id store.ID) *Attempt {
 	}
 	g.mu.Lock()
 	g.attempts[id]++
+	a.acked = g.awaited[id] > g.cfg.Now()
 	g.mu.Unlock()
 	a.Challenge()
 	return a
@@ -217,7 +223,7 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	defer a.mu.Unlock()
 	c := Case{
 		Half: a.half != nil, Listed: g.cfg.Listed(a.challenge.Shelf), Unacknowledged: g.marks.has(a.id),
-		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(), Current: a.current,
+		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(), Current: a.current && !a.acked,
 		Nameless: g.cfg.Halves.Nameless(a.id), Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
 	}
 	for _, h := range halves {

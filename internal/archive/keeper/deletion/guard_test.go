@@ -128,3 +128,23 @@ func TestAShelfWithNoMarkNeedsProofs(t *testing.T) {
 		t.Error("it was deleted with no proofs")
 	}
 }
+
+// A list can be current and lack the shelf while the origin still waits for another keeper's ack.
+func TestAnAckBindsAnUploadUntilNoEntryCanBeSignedOnIt(t *testing.T) {
+	for _, c := range []struct {
+		beforeList, afterList time.Duration
+		deleted               bool
+	}{{0, 0, false}, {ackTerm - 1, time.Second, false}, {ackTerm, 0, true}} {
+		w := newWorld(t)
+		k := w.keepers[0]
+		w.give(t, k, whole)
+		must(t, k.guard.Acknowledge(k.id()))
+		w.now += c.beforeList
+		w.begin(k)
+		k.attempt.NoteCurrent()
+		w.now += c.afterList
+		if deleted := w.finish(k, 0, always); deleted != c.deleted {
+			t.Errorf("with a list from %v after the ack, deleted is %v", c.beforeList, deleted)
+		}
+	}
+}

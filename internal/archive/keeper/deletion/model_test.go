@@ -31,6 +31,7 @@ import (
 const (
 	keeperCount = 6 // the last two share a host
 	whole       = store.HalfKinds
+	ackTerm     = time.Minute
 )
 
 // form is the bytes of the whole shelf or of one half.
@@ -133,6 +134,7 @@ func (w *world) start(t rapid.TB, k *keeper) {
 		Retiring: func() bool { return k.retiring },
 		Named:    func(store.ID) bool { return false }, // the model is of copies that may go
 		Released: func() bool { return k.retiring },
+		AckTerm:  ackTerm,
 		Now:      func() time.Duration { return w.now },
 	})
 	must(t, err)

@@ -38,7 +38,7 @@ type Case struct {
 	Named bool
 	// Released says that the keeper's owner has retired it, or lowered its pledge below what it holds.
 	Released bool
-	// Current says that the keeper has had a current list since it last promised the copy. A shelf that this lacks
+	// Current says that the keeper has had a current list since it last promised the copy, and since its last ack ran out. A shelf that this lacks
 	// is not archived, and cannot come to be on the strength of this copy.
 	Current bool
 	// Hosts is how many hosts must have a whole copy. The rule raises it to placement.Quorum.
