@@ -29,6 +29,28 @@ func TestTheArchivePageSaysOnlyWhatItsLatestAnswerShows(t *testing.T) {
 	eventually(t, "the page to say nothing of a list that it cannot get", func() bool { return p.text("as-of")+p.text("show-as-of") == "" })
 }
 
+func TestTheArchivePageHasOneWordOnItsLists(t *testing.T) {
+	t.Parallel()
+	origin, viewer := startArchiving(t)
+	encoder := publishClock(t, origin.RTMPURL)
+	viewer.waitReplay(3)
+	encoder.kill()
+	p := openPage(t, viewer.HTTP+"/browse#at=1") // as a marker's link, it asks for the show twice in a row
+	p.waitText("as-of", originConfirms)
+	p.waitUntil(`document.getElementById("curtain").hidden`)
+	if p.says("may have more") {
+		t.Error("the page says both that its list is current and that it may be short")
+	}
+
+	p.enter("at", "2027-0")
+	p.waitText("found", "2027-0")
+	origin.stop()
+	p.waitText("show-as-of", "may have more")
+	if p.says(originConfirms) {
+		t.Error("the page still has the word of an origin that has stopped")
+	}
+}
+
 func TestTheArchivePageWordsItsEndAndItsOfferByTheAnswer(t *testing.T) {
 	t.Parallel()
 	origin, viewer := startArchiving(t)

@@ -167,9 +167,9 @@ type Status struct {
 
 func (s *Status) fill(node *membership.Node) {
 	present, _ := node.View(nil)
-	totals := node.Catalogue.Totals()
+	items := node.Catalogue.ListedFiles() + node.Catalogue.Totals().Chunks
 	s.Link = linkWithKeepers(node.ArchiveLink())
-	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, node.Catalogue.ListedBytes(), node.Freshness.CaughtUp()
+	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), items, node.Catalogue.ListedBytes(), node.Freshness.CaughtUp()
 	s.PushedBytes = node.Endpoint.Pushed()
 }
 

@@ -232,6 +232,13 @@ func (c *Catalogue) NextDecision(now time.Time) uint64 {
 	return max(c.records.last+1, uint64(max(Nanos(now), 0)))
 }
 
+// RecordCount is how many of the entries are records.
+func (c *Catalogue) RecordCount() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.names.records)
+}
+
 // Withdrawn returns the places of those of an entry's files that are off the lists.
 func (c *Catalogue) Withdrawn(e *Entry) (files []int) {
 	c.mu.Lock()

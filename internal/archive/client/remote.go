@@ -45,6 +45,7 @@ type Remote struct {
 
 	ownServed     Served
 	logs          logCopy
+	recordsRead   atomic.Int64                // how many records the keeper had that learnRecords last read
 	chunkLogs     sync.Map                    // the logs that are known to have chunks
 	greeting      atomic.Int64                // how long the first peer took to connect and answer, in nanoseconds
 	originAwaited atomic.Pointer[time.Time]   // when awaitOrigin last gave up

@@ -128,6 +128,9 @@ func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, e
 	if err != nil || s.settled(false) { // the second stops before it has read everything
 		coverage.Current, coverage.Closed = false, false
 	}
+	if !coverage.Current {
+		s.giveLaterRecords()
+	}
 	return coverage, err
 }
 
@@ -384,6 +387,9 @@ func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
 		return
 	}
 	s.use(signed, items)
+	if s.Served != nil {
+		s.Served.noteRecord(signed, items[0].Entry)
+	}
 	if len(s.filter.Wanted) > 0 && !items[0].Entry.IsRecord() {
 		s.named = append(s.named, items...)
 	}

@@ -182,6 +182,6 @@ func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) (
 
 // Moments returns the moments that the operator has marked, also with ErrMayBeShort.
 func Moments(ctx context.Context, index Searcher) ([]catalogue.Moment, error) {
-	s, err := Select(ctx, index, catalogue.Filter{Telescope: catalogue.Stream, NoStream: true}, nil) // which picks no item
+	s, err := Select(ctx, index, onlyRecords, nil)
 	return s.Records.Moments(), err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // Served remembers how far a peer's lists have gone, so that it never passes a shorter one for whole. Of those it holds only what
-// the origin has signed: checkpoints, and the places of entries that keepers have shown. It also remembers unfinished downloads.
+// the origin has signed: checkpoints, the operator's latest records, and the places of entries that keepers have shown. It also remembers unfinished downloads.
 // The zero value is empty, and it is safe for concurrent use.
 type Served struct {
 	// Save, if set before the first use, stores the Record now.
@@ -20,6 +21,7 @@ type Served struct {
 
 	mu         sync.Mutex
 	heads      catalogue.Heads // replaced, and never changed
+	records    []copiedEntry   // likewise
 	unfinished []Unfinished
 }
 
@@ -28,6 +30,7 @@ type ServedRecord struct {
 	Checkpoints []catalogue.SignedCheckpoint `json:"checkpoints"`
 	Heads       catalogue.Heads              `json:"heads"`
 	Unfinished  []Unfinished                 `json:"unfinished,omitempty"`
+	Records     []catalogue.Signed           `json:"records,omitempty"`
 }
 
 // Changes rises whenever Record has more to give.
@@ -35,7 +38,11 @@ func (s *Served) Changes() uint64 { return s.changes.Load() }
 
 // Record returns what to store.
 func (s *Served) Record() ServedRecord {
-	return ServedRecord{s.checkpoints.Newer(nil), s.entries(), s.downloads()}
+	var records []catalogue.Signed
+	for _, e := range s.knownRecords() {
+		records = append(records, e.signed)
+	}
+	return ServedRecord{s.checkpoints.Newer(nil), s.entries(), s.downloads(), records}
 }
 
 // Restore adds what was stored.
@@ -45,7 +52,7 @@ func (s *Served) Restore(origin identity.Key, record ServedRecord) error {
 	s.unfinished = append(s.unfinished, record.Unfinished...)
 	s.mu.Unlock()
 	_, err := s.checkpoints.Add(origin, record.Checkpoints...)
-	return err
+	return errors.Join(err, s.openRecords(origin, record.Records))
 }
 
 func (s *Served) entries() catalogue.Heads {

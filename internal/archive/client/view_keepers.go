@@ -73,6 +73,7 @@ func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View,
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.entries, a.entries) })
 	best := offers[0]
+	r.learnRecords(ctx, best)
 	fromOrigin := best.from.key == r.Endpoint.Broadcast
 	state := best.SyncState
 	state.Quiet = false // the keeper may be cut off from peers that this one can reach

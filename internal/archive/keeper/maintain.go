@@ -16,6 +16,8 @@ const (
 	maxJobs = 4
 	// surveyRestFactor is the rest after a survey, as a multiple of its length.
 	surveyRestFactor = 200
+	// A keeper that wants to hand over, and has heard nobody in lonelyTicks since its start, says that it is stuck.
+	lonelyTicks = 4
 )
 
 // repairer keeps the keeper's shelves on enough hosts. It adds copies elsewhere, repairs
@@ -138,6 +140,9 @@ func (k *repairer) pace() placement.RepairPace {
 func (k *repairer) survey() (jobs []placement.RepairJob) {
 	// A keeper with no room for the catalogue's news cannot sync, and must still hand over.
 	if !k.Freshness.Synced() && (k.excess() <= 0 || k.Gossip.Observed() == nil) {
+		if !k.emptied() { // otherwise finishRetiring decides
+			k.stuck.Store(k.excess() > 0 && k.Now() > lonelyTicks*k.Tick)
+		}
 		return nil
 	}
 	now, input := k.Now(), k.repairInput()

@@ -74,6 +74,7 @@ type ListReply struct {
 	Page      catalogue.Page
 	Digest    catalogue.PageDigest // in place of the page, if the query asks for that
 	Heads     catalogue.Heads
+	Records   int // how many of those entries are records
 	SyncState SyncState
 }
 

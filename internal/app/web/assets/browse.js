@@ -1,14 +1,14 @@
 // The archive's page: the raw frames as a list, under the replay.
 
 import { messageOf, Refusal, request, send } from "./api.js";
-import { coverageWords } from "./coverage.js";
+import { showCoverage } from "./coverage.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
 import { bytes, count, plural, utc } from "./format.js";
 import { offer } from "./forms.js";
 import "./language.js";
 import { offerPreview } from "./preview.js";
-import { followStanding } from "./replay.js";
+import "./replay.js";
 import { clearTicks, showSelection, tickBox } from "./selection.js";
 
 const PAGE_SIZE = 50;
@@ -70,8 +70,7 @@ function showListing(listing, filters) {
   const missing = items.filter((item) => item.available === false).length;
   say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
   say("archive-notice", missing && missing === items.length ? NOBODY : "", "critical");
-  write({ "as-of": coverageWords(listing) });
-  followStanding(listing);
+  showCoverage(listing);
   shown = { filters, total };
   showSelection(filters, total, size, !may_be_short);
   showCommand();
@@ -79,9 +78,8 @@ function showListing(listing, filters) {
 
 /** An old list is not left under filters that it does not match. @param {unknown} error @param {URLSearchParams} filters */
 function showFailure(error, filters) {
-  write({ "as-of": "", "found": "" });
+  write({ found: "" });
   showSelection(filters, 0, 0, false);
-  if (!(error instanceof Refusal && error.status < 500)) followStanding(null); // a mistyped filter says nothing of the archive
   if (String(filters) === String(shown?.filters)) {
     fill("files", shownItems.map((item) => row({ ...item, available: false })));
     say("archive-notice", `The archive cannot be reached, so the files below cannot be fetched now. The page goes on trying. The reason: ${messageOf(error)}`, "critical");
@@ -124,6 +122,11 @@ function list(start, delayMs = 0, check = false) {
     } catch (error) {
       if (mine !== asked) return;
       showFailure(error, filters);
+      // A mistyped filter says nothing of the archive, so the page asks without it.
+      const mistyped = error instanceof Refusal && error.status < 500;
+      const unfiltered = mistyped ? await request("/archive/items?limit=1").catch(() => null) : null;
+      if (mine !== asked) return;
+      showCoverage(unfiltered);
       list(start, REFRESH_MS, check);
     }
   }, delayMs);

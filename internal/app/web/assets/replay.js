@@ -1,7 +1,7 @@
 // Plays the show so far from the keepers, without the parts that none of them can give.
 
 import { messageOf, request } from "./api.js";
-import { coverageWords, MAY_HAVE_MORE, standingOf } from "./coverage.js";
+import { isCurrent, MAY_HAVE_MORE } from "./coverage.js";
 import { bufferedEnd } from "./distance.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc } from "./format.js";
@@ -21,8 +21,6 @@ const CHAPTERS_MS = 15000;
 const MAX_FAILURES = 3;
 /** The page says that the replay waits once the video has stood for this long. */
 const STALLED_MS = 3000;
-/** umbra may answer from a list that is a few seconds old, so a change of standing is followed by up to this many requests. */
-const RECHECKS = 3;
 /** A seek has succeeded once the video has played for this long after it. */
 const SETTLED_MS = 1000;
 /** A decoder's own seek to its start may miss that by this much. */
@@ -90,42 +88,8 @@ let maybeSeenLive = [];
 let awaitsKeepers = false;
 /** When the video last had something to play, by performance.now. */
 let fedAtMs = 0;
-/** The standings of the latest lists of the show and of the files. */
-let [showStanding, filesStanding] = ["", ""];
-let rechecks = 0;
 
-/** @param {Coverage | null} list */
-function sayCoverage(list) {
-  showStanding = standingOf(list);
-  write({ "show-as-of": coverageWords(list) });
-}
-
-/** Asks for the show, and says what that answer covers. @returns {Promise<ArchivedShow>} */
-async function askForShow() {
-  let found = null;
-  try {
-    found = await requestShow();
-    return found;
-  } finally {
-    sayCoverage(found);
-  }
-}
-
-/**
- * The show's list is too long to ask for every few seconds. The files' list has the same sources, so it shows when to ask again.
- * @param {Coverage | null} files
- */
-export function followStanding(files) {
-  const standing = standingOf(files);
-  if (filesStanding && standing !== filesStanding) {
-    rechecks = RECHECKS;
-    sayCoverage(null);
-  }
-  filesStanding = standing;
-  if (showStanding !== standing && rechecks-- > 0) askForShow().catch(() => null);
-}
-
-/** @type {ReturnType<typeof request> | null} */
+/** @type {Promise<ArchivedShow> | null} */
 let showRequest = null;
 
 /** Shares a request that is under way, since a browser would send a second one only after it. */
@@ -148,7 +112,6 @@ async function findShow() {
       requestShow().then(({ chunks }) => {
         if (chunks && find("show-detail", HTMLElement).textContent === offered) describe(chunks);
       }, () => null);
-      sayCoverage(listing);
       return reachedMs ? play() : show({ play: true });
     }
     write({ "show-detail": current ? NOTHING_YET : NOTHING_IN_REACH });
@@ -205,7 +168,7 @@ async function play() {
   cover("Asking the keepers…", false);
   const url = playlistAddress();
   try {
-    const { chunks, unavailable, current, notes = [], not_seen_live = [], maybe_seen_live = [] } = await askForShow();
+    const { chunks, unavailable, current, notes = [], not_seen_live = [], maybe_seen_live = [] } = await requestShow();
     const undecodable = notes.filter(({ kind }) => kind === "no-keyframe").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
     const unsure = notes.filter(({ kind }) => kind === "maybe-off-air" || kind === "maybe-on-air").reduce((sum, { from, to }) => sum + (to - from + 1), 0);
     say("air-unknown", unsure ? `For ${plural(unsure, "second")} of the recording, nobody knows whether the show was on air. The replay may play too much there, or too little.` : "", "degraded");
@@ -264,7 +227,8 @@ function isAtEnd() {
 /** Says what may lie beyond the replay's end. @param {ArchivedShow | null} found */
 function endWords(found) {
   if (!found || found.may_be_short) return TOO_FEW;
-  if (!found.current) return `${MAY_HAVE_MORE} ${GOES_ON}`;
+  if (!isCurrent()) return `${MAY_HAVE_MORE} ${GOES_ON}`;
+  if (!found.current) return GOES_ON; // umbra has answered from a list of the show that is a few seconds old
   if (found.unavailable) return ["This is all that can be fetched now.", GOES_ON].join(" ");
   return found.closed ? ALL_THERE_IS : `${ALL_THERE_IS} ${GOES_ON}`;
 }
@@ -280,7 +244,7 @@ async function followTheEnd() {
       waitMs = RETRY_MS;
       await pause(REFRESH_MS);
     }
-    const found = await askForShow().catch(() => null); // first, so that the playlist has all that this answer speaks of
+    const found = await requestShow().catch(() => null); // first, so that the playlist has all that this answer speaks of
     const listed = segmentsOf(await request(playlistAddress(), FOR_THE_LIST).catch(() => ""));
     if (!isAtEnd()) continue;
     const endMs = Math.max(reachedMs || 0, picture.playheadMs || 0);
@@ -300,7 +264,7 @@ async function followTheEnd() {
 
 /** Takes a new playlist when keepers have returned. */
 async function regainLeftOut() {
-  const found = running && leftOut || awaitsKeepers ? await askForShow().catch(() => null) : null;
+  const found = running && leftOut || awaitsKeepers ? await requestShow().catch(() => null) : null;
   if (running && found?.chunks && found.unavailable < leftOut) await play();
   else if (awaitsKeepers && found && found.unavailable < found.chunks) {
     [suspect, failures] = ["", 0];
