@@ -178,7 +178,7 @@ const pageTimeout = 3 * time.Second
 
 // ownSource serves HTTP requests from the peer's own catalogue.
 func ownSource(node *membership.Node, local *store.Store) httpSource {
-	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout}}
+	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout, TwoHostsSuffice: true}}
 	return httpSource{
 		Remote:  index.remote,
 		Fetcher: &client.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},

@@ -47,7 +47,7 @@ func (c *Catalogue) candidates(from Heads, m *Matcher, use func(Signed) bool) er
 	if found = append(found, matching...); !few {
 		return c.Since(from, use)
 	}
-	if !m.mayPickChunks() {
+	if !m.MayPickChunks() {
 		clear(chunkLogs)
 	}
 	found = slices.DeleteFunc(found, func(at Position) bool { return at.Index < from[at.Run] || chunkLogs[at.Run] })
@@ -72,7 +72,8 @@ func (c *Catalogue) candidates(from Heads, m *Matcher, use func(Signed) bool) er
 	return nil
 }
 
-func (m *Matcher) mayPickChunks() bool {
+// MayPickChunks is false if the filter can match only files and records.
+func (m *Matcher) MayPickChunks() bool {
 	f := &m.filter
 	wanted := len(m.paths) == 0 || len(m.hashes) > 0
 	for path := range m.paths {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,18 +70,50 @@ func TestTwoKeepersTogetherCannotLeaveAFileOutOfAListOfAllFiles(t *testing.T) {
 	}
 }
 
-func TestTwoKeepersTogetherCannotLeaveAFileOut(t *testing.T) {
+func TestTwoKeepersTogetherCannotLeaveAFileOutOfAListWithAFilter(t *testing.T) {
+	hidden := fmt.Sprint(strings.Repeat("folder/", 120), 1200)
+	for filter, want := range map[*catalogue.Filter]int{{Telescope: "east"}: archiveFiles, {Name: "120?"}: 10, {Name: "1200"}: 1, {Wanted: []string{"east/folder"}}: archiveFiles, {Wanted: []string{"east/" + hidden}}: 1} {
+		for _, truth := range []string{"nobody", "their own logs", "the origin", "a third keeper"} {
+			synctest.Test(t, func(t *testing.T) {
+				l := newLibrarians(t)
+				for range 2 {
+					l.addKeeper(archiveFiles, l.hides(200, truth != "their own logs"))
+				}
+				if truth == "the origin" {
+					l.open(l.origin, l.key, archiveFiles, nil)
+				} else if truth == "a third keeper" {
+					l.addKeeper(archiveFiles, nil)
+				}
+				reader := l.reader()
+				reader.Timeout = 10 * time.Second
+				items, err := List(t.Context(), reader, *filter)
+				if truth == "nobody" && !errors.Is(err, ErrMayBeShort) || truth != "nobody" && len(items) != want {
+					t.Errorf("where %s can tell the truth, %.40v gives %d of %d files (%v)", truth, *filter, len(items), want, err)
+				}
+			})
+		}
+	}
+}
+
+func TestTwoKeepersTogetherCannotLeaveAFileOffAPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrarians(t)
-		l.addKeeper(archiveFiles, l.hides(200, true))
-		l.addKeeper(archiveFiles, l.hides(200, true))
-		var seen error
-		switch items, err := List(t.Context(), l.reader(), catalogue.Filter{Telescope: "east"}); {
-		case err == nil && len(items) == archiveFiles-1:
-			seen = errors.New("a list that lacks a file passes for whole")
-		case !errors.Is(err, ErrMayBeShort):
-			t.Fatalf("the list has %d files (%v)", len(items), err)
+		for range 2 {
+			l.addKeeper(archiveFiles, func(n *membership.Node) {
+				rpc.List.Handle(n.Mux, func(_ context.Context, _ rpc.Contact, q catalogue.Query) (reply rpc.ListReply, err error) {
+					if reply.Heads, reply.SyncState.Informed = n.Catalogue.Heads(), true; q.Limit > 0 {
+						reply.Page, err = n.Catalogue.Page(q)
+						dropsARow(&reply.Page)
+						reply.Digest = reply.Page.Digest()
+					}
+					return reply, err
+				})
+			})
 		}
-		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal out of a filtered list, or a page.", seen)
+		var seen error
+		if items, _, err := l.view().Page(t.Context(), catalogue.Query{Filter: catalogue.Filter{Name: "120?"}, Limit: 50}); err == nil && len(items) < 10 {
+			seen = fmt.Errorf("the page has %d of 10 files", len(items))
+		}
+		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal off a viewer's pages, or out of a filtered list of a very large archive.", seen)
 	})
 }

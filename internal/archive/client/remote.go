@@ -40,6 +40,9 @@ type Remote struct {
 	Network  *rpc.Network
 	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
 	Timeout time.Duration
+	// TwoHostsSuffice lets a search with a filter rest on two hosts that agree. It is for a reader that repeats its searches
+	// every few seconds, and must answer at once.
+	TwoHostsSuffice bool
 	// Served, if set, is shared with the peer's other readers.
 	Served *Served
 

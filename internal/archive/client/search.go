@@ -52,6 +52,7 @@ type search struct {
 	targets     catalogue.Serials // nil during the first round
 	floor       catalogue.Heads   // what had been served before the search began
 	own         catalogue.Heads   // what the peer's own catalogue has
+	unproven    catalogue.Heads   // how far keepers have agreed on a search with a filter, which only the origin or the logs can confirm
 	rereading   bool              // each peer is read from where it was left, however much that repeats
 
 	mu       sync.Mutex // guards what follows, and use

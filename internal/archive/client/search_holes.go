@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,14 +13,63 @@ import (
 	"umbra/internal/base/task"
 )
 
-// A log has either chunks, or files and records. So a search for all files gets each of the second kind whole,
-// and a hole shows that something was left out, however many keepers agree.
+// Two keepers that agree may both lie. So a search takes back what they have agreed on beyond the first entry of each log that it has
+// not seen, and has the origin or the signed logs confirm the rest. A log has either chunks, or files and records. So a search
+// for all files gets each of the second kind whole, and has nothing left to confirm unless something was left out.
 
-// doubtHoles takes back what keepers have agreed on beyond such a hole.
-func (s *search) doubtHoles(ctx context.Context) {
-	if f := s.filter; !s.progress.compared || len(f.Wanted) > 0 || f.Telescope != "" || f.Name != "" || f.From != 0 || f.To != 0 {
+const (
+	// maxFilterProofBytes of the logs are read to confirm a search with a filter. They list some 15,000 files that were added one
+	// by one, or 50,000 that were added together. In a larger archive, two hosts' word stands (journal/proof-of-lists-and-copies.md).
+	maxFilterProofBytes = 4 << 20
+	// fewMatches entries are so little that the origin can afford to send them again.
+	fewMatches = 16
+)
+
+var errUnproven = fmt.Errorf("neither the origin nor the signed logs confirm what the keepers list: %w", ErrMayBeShort)
+
+// narrows reports whether a filter leaves some files out.
+func narrows(f catalogue.Filter) bool {
+	return len(f.Wanted) > 0 || f.Telescope != "" || f.Name != "" || f.From != 0 || f.To != 0
+}
+
+// doubtAgreement takes back what rests only on keepers that agree. If the search has a filter, it then tries to confirm that again.
+func (s *search) doubtAgreement(ctx context.Context) {
+	filtered, agreed := narrows(s.filter), s.progress.agreed
+	if !s.progress.compared || filtered && (s.TwoHostsSuffice || s.Endpoint.Narrow()) {
 		return
 	}
+	holes := s.holes()
+	if filtered && s.origin != nil && len(s.seen) <= fewMatches {
+		s.progress.retract(holes)
+		if s.reread(ctx, *s.origin); s.isConfirmed() {
+			return
+		}
+		s.progress.trust(agreed)
+	}
+	if !s.matcher.MayPickChunks() {
+		s.leaveOutChunkLogs(ctx, holes)
+	}
+	s.progress.retract(holes)
+	if !filtered || len(holes) == 0 {
+		return
+	}
+	ctx, cancel := task.WithTimeout(ctx, cmp.Or(s.Timeout, searchTimeout))
+	defer cancel()
+	s.followLogs(&s.logs)
+	for _, keeper := range s.progress.heard {
+		if agreed.Ahead(s.progress.agreed) {
+			s.readLogs(ctx, keeper.Contact, &s.logs, maxFilterProofBytes)
+		}
+	}
+	if s.logs.size() >= maxFilterProofBytes {
+		s.progress.trust(agreed)
+	} else {
+		s.unproven = agreed
+	}
+}
+
+// holes returns the first entry of each log that the search has not seen, if keepers have agreed on more.
+func (s *search) holes() catalogue.Heads {
 	holes := catalogue.Heads{}
 	for log, count := range s.progress.agreed {
 		at := catalogue.Position{Run: log, Index: s.own[log]}
@@ -29,10 +80,7 @@ func (s *search) doubtHoles(ctx context.Context) {
 			holes[log] = at.Index
 		}
 	}
-	if s.filter.NoStream {
-		s.leaveOutChunkLogs(ctx, holes)
-	}
-	s.progress.retract(holes)
+	return holes
 }
 
 // leaveOutChunkLogs asks for the last entry of each log, and deletes those whose entry is a chunk.

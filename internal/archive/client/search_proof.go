@@ -70,7 +70,7 @@ func (c *logCopy) drop() {
 
 // confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
 func (s *search) confirm(ctx context.Context) error {
-	s.doubtHoles(ctx)
+	s.doubtAgreement(ctx)
 	copied, timeout := &s.logs, cmp.Or(s.Timeout, searchTimeout)
 	// With no origin to ask, only the logs can confirm what is known to lie beyond the second host.
 	needsLogs := s.origin == nil && (s.shown.Ahead(s.progress.agreed) || s.lacksEntriesAt(s.progress.agreed))
@@ -91,14 +91,18 @@ func (s *search) confirm(ctx context.Context) error {
 	reading, cancel := task.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, c := range s.progress.unconfirmed() {
-		s.readLogs(reading, c, copied)
+		s.readLogs(reading, c, copied, maxProofBytes)
 	}
 	if s.origin != nil {
 		s.reread(ctx, *s.origin)
 	}
 	// Beside two hosts that agree, a third that only claims to have more must not be able to fail every list.
 	confirmed := s.isConfirmed() || s.progress.compared && !s.shown.Ahead(s.progress.agreed)
+	unproven := !s.isConfirmed() && s.unproven.Ahead(s.progress.agreed)
 	s.reached = shared(s.reached, s.progress.agreed)
+	if unproven {
+		return errUnproven
+	}
 	if !confirmed || errors.Is(s.incompleteness(), archived.ErrEntriesMissing) {
 		return archived.ErrOneKeepersWord
 	}
@@ -126,9 +130,9 @@ func (s *search) reread(ctx context.Context, from rpc.Contact) {
 	s.readAll(ctx, from) // if it fails, the list stays unconfirmed
 }
 
-// readLogs reads a keeper's entries with no filter, for as long as they leave no hole.
-func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy) {
-	for !s.isConfirmed() && copied.size() < maxProofBytes {
+// readLogs reads a keeper's entries with no filter, for as long as they leave no hole, until the copy has limit bytes.
+func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy, limit int) {
+	for !s.isConfirmed() && copied.size() < limit {
 		before := s.progress.agreed
 		request := rpc.SearchRequest{From: before, Known: s.checkpoints.Serials()}
 		reply, err := rpc.Search.CallWhenFree(ctx, s.Endpoint, from, request, busyTimeout/2)

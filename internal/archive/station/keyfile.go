@@ -97,7 +97,8 @@ func ParseCredentials(data []byte) (a Credentials, err error) {
 
 // Depositor adds through a client that has the station's key.
 func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
-	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
+	remote.Timeout = time.Second  // new files wait behind a search, so it must not wait for silent keepers to return
+	remote.TwoHostsSuffice = true // a file that a list lacks is only added again
 	var given places
 	var d *upload.Depositor
 	d = &upload.Depositor{
