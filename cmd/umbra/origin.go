@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/origin"
 	"umbra/internal/base/quantity"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -40,6 +43,7 @@ func newOriginCommand() *cobra.Command {
 	flags.StringSliceVar(&cfg.Advertise, "advertise", nil, "`HOST` or HOST:PORT for the link, repeatable (default this machine's addresses)")
 	flags.StringSliceVar(&cfg.Entries, "entry", nil, "`HOST` or HOST:PORT of a relay for the link to name, so that joiners ask there; repeatable (default port 7400)")
 	flags.StringSliceVar(&cfg.Telescopes, "telescope", nil, "the `NAME` of a telescope, which gets a stream key of its own; repeatable")
+	trusted := flags.StringSlice("trusted-keeper", nil, "call nothing archived until a keeper with this public `KEY` has it; repeatable, and any one will do")
 	title := addParsedFlag(cmd, "title", "", director.ParseTitle, "the show's `TITLE`, for viewers")
 	starts := addParsedFlag(cmd, "starts", "", director.ParseTime, "the `TIME` in UTC that viewers count down to, such as '2027-08-02 10:05'")
 	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended (acts only when newly added)")
@@ -56,6 +60,13 @@ func newOriginCommand() *cobra.Command {
 				return fmt.Errorf("--backup: %w", err)
 			}
 			cfg.Backup = &link
+		}
+		for _, text := range *trusted {
+			key, err := hex.DecodeString(strings.TrimSpace(text))
+			if err != nil || len(key) != len(identity.Key{}) {
+				return fmt.Errorf("--trusted-keeper: %q is not a public key of 64 hex digits: the keeper's /status gives it as public_key", text)
+			}
+			cfg.TrustedKeepers = append(cfg.TrustedKeepers, identity.Key(key))
 		}
 		var err error
 		cfg.Small, err = smallRate(*stream.value)

@@ -56,6 +56,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -97,6 +98,8 @@ type Config struct {
 	Fresh bool
 	// Standby says that the origin begins by standing by for another.
 	Standby bool
+	// Trusted are keepers of which one must have each item before the origin calls it archived.
+	Trusted []identity.Key
 	// RoomShort, if set, tells the origin whether the tree is short of room for viewers.
 	RoomShort func() bool
 	// Archived is called on the origin for each item, from many goroutines.

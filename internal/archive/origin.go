@@ -160,6 +160,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
+	r.Trusted = o.cfg.Trusted
 	r.RoomShort, r.Losses, r.Mux.TurnedAway = o.cfg.RoomShort, o.uncounted, o.TurnedAway
 	o.dutyMu.Lock()
 	o.opened = r

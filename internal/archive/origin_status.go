@@ -29,6 +29,8 @@ type OriginStatus struct {
 	SecondsArchived int64 `json:"seconds_archived"`
 	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up, owed, set-aside and safe.
 	State string `json:"state"`
+
+	lacksTrusted bool // the operator has named keepers, and none of them can take anything
 }
 
 // CountLosses takes the losses of earlier runs and the chunks that this run has
@@ -75,6 +77,7 @@ func (o *Origin) Status() Status {
 		s.Origin.Status = r.Status()
 		s.fill(r.Node)
 		s.Keepers = r.KeepersUp()
+		s.Origin.lacksTrusted = len(r.Trusted) > 0 && !slices.ContainsFunc(r.TrustedKeepers(), placement.HasRoomForChunks)
 	} else {
 		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
 		s.Origin.LossesUnknown, s.Origin.AtLeast = o.feed.Unknown(), true
@@ -93,7 +96,7 @@ func (s *OriginStatus) worst(caughtUp bool) string {
 		return "starting"
 	case s.AtRisk > 0:
 		return "at-risk"
-	case s.Takers.Hosts < placement.Quorum:
+	case s.Takers.Hosts < placement.Quorum || s.lacksTrusted:
 		return "few-hosts"
 	case s.RefusedBytes > 0:
 		return "no-room"
@@ -163,6 +166,11 @@ func (o *Origin) warn(status Status) {
 	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), unconfirmed)
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))
+	warnings.RaiseIf(s.lacksTrusted && (!short || waiting), health.Warning{
+		Code: "archive-no-trusted-keeper", Severity: health.Degraded,
+		Text:   "Nothing new can be archived, because none of the trusted keepers is up, has room and counts as a host.",
+		Advice: "Start one of them, outside the origin's building. Or restart the origin with another --trusted-keeper.",
+	})
 	warnings.RaiseIf(!short && s.RefusedBytes > 0, health.Warning{
 		Code: "archive-no-room", Severity: health.Degraded,
 		Text:   fmt.Sprintf("A file could not be archived, because fewer than three hosts have room for %.1f MB in one piece.", float64(s.RefusedBytes)/1e6),
@@ -172,6 +180,8 @@ func (o *Origin) warn(status Status) {
 	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
 	if r != nil && r.HoldsShow() {
 		whileWaiting = "This origin started from a copy, and cannot tell whether the archive was closed since. Start its earlier keepers. Or, if it was not closed, run umbra archive vouch --not-closed."
+	} else if s.lacksTrusted {
+		whileWaiting = "They are archived as soon as three hosts can take them, one of them a trusted keeper. Leave the origin running."
 	} else if short {
 		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
 	}

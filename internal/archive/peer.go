@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"sync"
@@ -326,6 +328,7 @@ func (p *Peer) Status() Status {
 		return s
 	}
 	own.QuotaBytes, own.Retiring, own.Paused = quota, retiring, p.pledge.Limits().Off
+	own.PublicKey = hex.EncodeToString(p.cfg.Key.Public().(ed25519.PublicKey))
 	own.ServedBytes += p.servedBytes.Load()
 	own.RepairedBytes += p.repairedBytes.Load()
 	s.Role, s.Keeper = "keeper", &own

@@ -25,6 +25,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
@@ -59,10 +60,12 @@ type Config struct {
 	Rate        unit.Rate // the stream's
 	Small       unit.Rate // the small picture's, or zero for none
 	Telescopes  []string  // each gets a stream key of its own
-	Title       string
-	StartsMS    int64        // when the show begins, in Unix milliseconds, or zero
-	Reopen      bool         // take back an earlier "end broadcast"
-	Backup      *invite.Link // the first origin's, if this one is its backup
+	// TrustedKeepers, if any, are those of which one must have each item of the archive.
+	TrustedKeepers []identity.Key
+	Title          string
+	StartsMS       int64        // when the show begins, in Unix milliseconds, or zero
+	Reopen         bool         // take back an earlier "end broadcast"
+	Backup         *invite.Link // the first origin's, if this one is its backup
 }
 
 type origin struct {
@@ -164,6 +167,7 @@ func (o *origin) makeRoot() (err error) {
 	o.MapPort(own, o.mapped)
 	archiving := o.ArchiveConfig()
 	archiving.Standby, archiving.Guest = o.isBackup, o.sendersProtocol()
+	archiving.Trusted = o.cfg.TrustedKeepers
 	keep := archive.NewOrigin(archiving)
 	o.Archive, o.keep = keep, keep
 	keep.NoteEnd(o.director.Decisions().EndVersion())

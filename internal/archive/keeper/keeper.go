@@ -193,6 +193,9 @@ func (k *Keeper) unwritable() bool {
 
 // Status is a keeper's figures.
 type Status struct {
+	// PublicKey is what an operator who trusts this keeper names it by.
+	PublicKey string `json:"public_key,omitempty"`
+
 	QuotaBytes    int64 `json:"quota_bytes"`
 	UsedBytes     int64 `json:"used_bytes"`
 	Shelves       int   `json:"shelves"`

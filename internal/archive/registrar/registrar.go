@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -46,6 +48,8 @@ type Registrar struct {
 	*membership.Node
 	// RoomShort, if set before Run, reports whether the tree is short of room for viewers.
 	RoomShort func() bool
+	// Trusted, if set before Run, are keepers of which one must acknowledge each shelf.
+	Trusted []identity.Key
 	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
 	Losses func() (lost, dropped int64)
 
@@ -249,7 +253,7 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 				holders[i] = append(holders[i], k)
 			}
 		}
-		holders[i] = placement.Apart(holders[i])
+		holders[i] = r.hostsOf(holders[i])
 	}
 	return holders
 }
@@ -268,7 +272,9 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry, place int6
 			r.Hint(k.Key, e.Shelves[i].ID)
 		}
 	}
-	if hasQuorum(holders) {
+	if reply.NeedsTrusted = slices.ContainsFunc(holders, r.lacksTrusted); reply.NeedsTrusted {
+		reply.Trusted = r.TrustedKeepers()
+	} else if hasQuorum(holders) {
 		if err := allowed(); err != nil {
 			return reply, err
 		}

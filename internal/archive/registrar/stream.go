@@ -94,6 +94,7 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) *chun
 	s.mu.Lock()
 	members := s.committee.Next(present, item.File.Size, s.Env.Rand())
 	s.mu.Unlock()
+	members = s.withTrusted(members)
 
 	ctx, cancel := task.WithTimeout(ctx, liveTimeout)
 	defer cancel()
@@ -194,7 +195,7 @@ func (t *chunkRound) answered(k *placement.Keeper) {
 	if t.entry != nil {
 		return
 	}
-	if hosts := placement.Apart(t.acked); len(hosts) >= placement.Quorum {
+	if hosts := t.hostsOf(t.acked); len(hosts) >= placement.Quorum && !t.lacksTrusted(hosts) {
 		t.entry = &catalogue.Entry{
 			Telescope: catalogue.Stream, Files: []catalogue.File{t.item.File},
 			Shelves: []catalogue.Shelf{{ID: t.manifest.ID(), Size: t.manifest.Size()}},
@@ -255,7 +256,8 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 	}
 	present, _ := s.View(nil)
 	roomy := placement.Only(present, func(k *placement.Keeper) bool { return k.Free > 0 && k.Machine != s.Machine })
-	if len(placement.Apart(roomy[:min(len(roomy), 64)])) < placement.Quorum && !s.Closed() {
+	tooFew := len(placement.Apart(roomy[:min(len(roomy), 64)])) < placement.Quorum || s.lacksTrusted(roomy)
+	if tooFew && !s.Closed() {
 		return "", false
 	}
 	return s.spool.next()

@@ -54,6 +54,7 @@ type Depositor struct {
 	mu      sync.Mutex
 	sample  []*placement.Keeper
 	sampled time.Time
+	trusted []*placement.Keeper // as the origin last named them
 }
 
 // PendingShelf is a shelf that is being deposited.
@@ -145,7 +146,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: progress, Pacer: l.Pacer,
 			Want: l.hostsMissing(), Seeds: l.holders, Displace: true,
-			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
+			Prefer: slices.Concat(d.oneTrusted(), claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Renew: func(ctx context.Context) []*placement.Keeper {
 				sample, _, _ := d.keepers(ctx, l.Manifest.ID(), true)
 				return sample
@@ -217,7 +218,11 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending [
 			if err := d.replace(ctx, pending, reply.Holders); err != nil {
 				return reply, err
 			}
-			err = errors.New("the origin cannot get acks from three hosts")
+			if err = errors.New("the origin cannot get acks from three hosts"); reply.NeedsTrusted {
+				if err = errNoTrusted; !d.placeOnTrusted(ctx, pending, reply.Trusted) {
+					pending[0].wait(err)
+				}
+			}
 		case errors.Is(err, rpc.ErrBusy):
 			deadline, try = task.Now(ctx).Add(d.Timeout), 1 // waiting for a turn is no failure
 			pending[0].wait(errors.New("the origin is busy with other clients"))
