@@ -1,0 +1,44 @@
+# What "archived" and "listed" rest on
+
+Four answers rested on less than they claimed. The aim was to count only what is proven, and otherwise to wait or to say "may be short".
+One is now fixed, two are fixed in part, and the attempt at the fourth failed.
+
+## An ack binds, whether or not the shelf is listed
+
+Two full keepers acknowledged an upload while a third one's disk stalled. They then had a current list, which rightly lacked the shelf, and deleted it to make room.
+The origin signed the entry on their acks. `add` failed, but `ls` listed a file that no keeper had, in 2 of 6 runs.
+
+| Option | Verdict |
+| --- | --- |
+| Bind for the 5 minutes that a listed shelf's ack does | An abandoned upload would keep the room for longer than the 2 minutes that the next `add` waits. |
+| The origin calls no list current while it collects acks | Every reader would wait for any station's slowest keeper. |
+| **Bind for 20 ticks, and sign only on acks asked for within 15** | Chosen. That is 60 s and 45 s. An origin that took longer asks again. |
+
+The keeper asks whether an ack still binds when its attempt begins, and not when it deletes. Otherwise a list from just before the signing could justify a deletion just after the term.
+
+## A filtered list is checked against the origin or the logs
+
+A search took the word of two keepers that agreed, unless it had no filter. Nothing but all the names can prove that a pattern has no further match.
+
+| Option | Cost |
+| --- | --- |
+| Always read the signed logs | A million files make an `ls` of one name read the whole catalogue, where it took 0.4 s. |
+| Always have the origin search again | It cannot send every reader a long list, and it may be off. |
+| A signed tree of names | It would prove names and folders, but no pattern, and needs a new kind of checkpoint. Not built. |
+| **The origin for up to 16 entries, and otherwise up to 4 MiB of the logs** | Chosen. A command reads at most 4 MiB more. |
+
+Liars cannot make an archive look larger, since only entries that verify count towards the 4 MiB. If they withhold the logs, the list may be short.
+Two hosts' word still stands above that size, and for a viewer's pages, which are made anew every few seconds and must come at once.
+
+## The operator may name keepers that it trusts
+
+Three addresses of one person look like three people, so no default can tell. With `--trusted-keeper`, an entry names exactly three holders, one of them trusted, so every later count of the quorum includes it.
+A station learns of those keepers from the origin's refusal, has one of them pull the shelf from the others, and prefers it from then on.
+Keepers are named by their public keys. An address can pass to somebody else, and a peer's short name has only 64 bits.
+
+## Counting only keepers that a stranger has reached failed
+
+A keeper behind a firewall that opens to each address which it has written to passes every test that its peers can make. Keepers already say whether a stranger has reached them, and new copies prefer those.
+The attempt had the origin count no other keeper's ack. In `e2e/carriers`, both tests with three open keepers in three places then archived nothing in 60 s.
+A keeper has written to every peer of a small broadcast, so the last one to join meets no stranger. That would stop the ordinary rehearsal to guard against a rare firewall, so it was undone.
+The console and `archive status` go on calling such items unproven, and a trusted keeper with an open port avoids the case.
