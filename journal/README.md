@@ -143,6 +143,7 @@ describes the product as it is today.
 
 - [`add` publishes nothing on a guess](add-needs-proof.md)
 - [Mirrors get only answers that are safe for any mirror](mirrors-get-only-safe-answers.md)
+- [What "archived" and "listed" rest on](proof-of-lists-and-copies.md)
 - [What stays open in the archive, and why](archive-left-open.md)
 - [Viewers that are falling behind go before joiners](late-viewers-first.md)
 - [Fixes to the tree that were undone](fixes-that-dealt-the-seeds-anew.md)

@@ -711,3 +711,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two keepers together could leave a file out of a list](two-keepers-shortened-a-list.md)
 - [A child was sent away beside a free slot, because its line stalled during its search](stall-uses-up-a-search.md)
 - [Behind a firewall that throttles UDP, a viewer calls its line slow](throttled-udp-passes-for-a-slow-line.md)
+- [The Archive page and the keeper's page kept stale words](stale-words-on-archive-pages.md)
