@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed(t *testing.T) {
@@ -31,11 +30,9 @@ func TestWithTheOriginOffNothingIsAbsentDeletedOrReplacedUntilTheArchiveIsClosed
 	o.refused("unknown whether", "ls", link, "--name", "later")
 	const lost = "east/lights/0.fits"
 	must(t, os.Remove(filepath.Join(out, lost)))
-	later := time.Now().AddDate(20, 0, 0) // a correction has a later date than any frame before it
-	must(t, os.Chtimes(filepath.Join(out, item), later, later))
-	o.tool(dir, "rclone", o.documented("rclone copy", o.keepers[0].HTTP)...)
+	o.refused("was kept", "get", link, "--out", out, "--accept-doubt")
 	if !bytes.Equal(contentsOf(t, out)[lost], o.files[lost]) {
-		t.Error("rclone has not copied the file that was missing")
+		t.Error("get has not fetched the file that was missing")
 	}
 	if files := contentsOf(t, out); string(files[item]) != "corrected" || files["east/later"] == nil {
 		t.Fatal("a file was replaced or deleted")
