@@ -92,7 +92,7 @@ let fedAtMs = 0;
 /** @type {Promise<ArchivedShow> | null} */
 let showRequest = null;
 
-/** Shares a request that is under way, since a browser would send a second one only after it. */
+/** Shares a request that is under way, since a browser would send a second one only after it. @returns {Promise<ArchivedShow>} */
 const requestShow = () => showRequest ??= request("/archive/show", FOR_THE_LIST).finally(() => { showRequest = null; });
 
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
