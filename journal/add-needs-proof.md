@@ -20,7 +20,8 @@ The rule is that bytes which a later version has replaced become the newest only
 The origin checks. That changed two messages, so the archive's calls have version 5. A dry run asks nobody, and goes by the receipt.
 
 The file *fails*, where a withdrawn one is only skipped. `add` cannot tell an old copy from somebody who wants the old frame back, and exit status 0 would be wrong for the second.
-Only bytes count: a copy that differs only in its time is still a way to correct that time. Where the order of two versions is unknown, the likelier one needs no flag, and the other does.
+Only bytes count: a copy that differs only in its time is still a way to correct that time. Where the order of two versions is unknown, neither is known to be replaced, so adding either one settles the order with no flag.
+At first the less likely one needed the flag. TestACorrectionAtAnOriginThatLostItsDiskAndItsTime then failed, since wrong clocks make the right version the less likely one.
 
 ## Packed files
 

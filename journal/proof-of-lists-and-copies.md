@@ -14,6 +14,7 @@ The origin signed the entry on their acks. `add` failed, but `ls` listed a file 
 | The origin calls no list current while it collects acks | Every reader would wait for any station's slowest keeper. |
 | **Bind for 20 ticks, and sign only on acks asked for within 15** | Chosen. That is 60 s and 45 s. An origin that took longer asks again. |
 
+At first the ack also kept the copy from giving way as an extra one. That pinned each second of the show on its whole committee for a minute, for no gain.
 The keeper asks whether an ack still binds when its attempt begins, and not when it deletes. Otherwise a list from just before the signing could justify a deletion just after the term.
 
 ## A filtered list is checked against the origin or the logs

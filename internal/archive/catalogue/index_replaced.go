@@ -70,6 +70,7 @@ func (r *Records) DateReplaced(items []Item) {
 }
 
 // Replaced returns the places of those of an entry's files whose bytes are listed as an earlier version of their name.
+// One that may be the newest is not, since adding it again is how an unknown order is settled.
 // A version that is withdrawn counts neither as the earlier nor as the later one.
 func (c *Catalogue) Replaced(e *Entry) (places []int, err error) {
 	p, err := c.newPager(nil, nil)
@@ -87,12 +88,15 @@ func (c *Catalogue) Replaced(e *Entry) (places []int, err error) {
 	}
 	p.eachName(Query{}, m, func(name []row) bool {
 		if place, found := byName[row{key: name[0].key, spelling: name[0].spelling}]; found {
-			hash := startOf(e.Files[place].Hash)
-			if name[0].hash != hash && slices.ContainsFunc(name, func(r row) bool { return r.hash == hash }) {
+			var standing Standing
+			if i := slices.IndexFunc(name, func(r row) bool { return r.hash == startOf(e.Files[place].Hash) }); i >= 0 {
+				standing, err = p.standing(name[i], name)
+			}
+			if standing == Older {
 				places = append(places, place)
 			}
 		}
-		return true
+		return err == nil
 	})
-	return places, nil
+	return places, err
 }

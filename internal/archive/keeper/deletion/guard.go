@@ -51,12 +51,13 @@ type Guard struct {
 	mu       sync.Mutex
 	attempts map[store.ID]int           // that are open
 	awaited  map[store.ID]time.Duration // until when an entry may be on its way that names this keeper
+	acked    map[store.ID]time.Duration // until when the origin may sign an entry on the last ack
 }
 
 // Open reads which shelves were never acknowledged.
 func Open(cfg Config) (*Guard, error) {
 	marks, err := openMarks(cfg.FS, cfg.Store)
-	return &Guard{cfg: cfg, marks: marks, attempts: map[store.ID]int{}, awaited: map[store.ID]time.Duration{}}, err
+	return &Guard{cfg: cfg, marks: marks, attempts: map[store.ID]int{}, awaited: map[store.ID]time.Duration{}, acked: map[store.ID]time.Duration{}}, err
 }
 
 // NoteUpload records that a shelf which has just begun to arrive was never acknowledged.
@@ -75,19 +76,19 @@ func (g *Guard) Sweep() {
 	now := g.cfg.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	maps.DeleteFunc(g.awaited, func(_ store.ID, until time.Duration) bool { return until <= now })
+	past := func(_ store.ID, until time.Duration) bool { return until <= now }
+	maps.DeleteFunc(g.awaited, past)
+	maps.DeleteFunc(g.acked, past)
 }
 
-// Acknowledge must succeed before the keeper gives the origin an ack. The ack binds the keeper as an entry that names it would.
-// Otherwise the copy could give way before that entry comes: a listed one as an extra copy, and any other as an abandoned upload.
-// The second can go only by a current list, which has the entry once it is signed, so that ack need only bind until then.
+// Acknowledge must succeed before the keeper gives the origin an ack. The copy could otherwise give way between the ack
+// and the entry that names this keeper: a listed one as an extra copy, and any other as an abandoned upload.
 func (g *Guard) Acknowledge(id store.ID) error {
-	term := g.cfg.AckTerm
-	if g.cfg.Listed(id) {
-		term = entryWait
-	}
+	listed, now := g.cfg.Listed(id), g.cfg.Now()
 	g.mu.Lock()
-	g.awaited[id] = max(g.awaited[id], g.cfg.Now()+term)
+	if g.acked[id] = now + g.cfg.AckTerm; listed {
+		g.awaited[id] = now + entryWait
+	}
 	g.mu.Unlock()
 	return g.Promise(id)
 }
@@ -156,7 +157,7 @@ func (g *Guard) Begin(id store.ID) *Attempt {
 	}
 	g.mu.Lock()
 	g.attempts[id]++
-	a.acked = g.awaited[id] > g.cfg.Now()
+	a.acked = g.acked[id] > g.cfg.Now()
 	g.mu.Unlock()
 	a.Challenge()
 	return a
