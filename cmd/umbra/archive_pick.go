@@ -245,7 +245,7 @@ func (p *picked) reportUnordered() {
 		}
 		said = it.Path()
 		err := errors.New("which of its versions was added last is unknown, because two runs of the origin added them without knowing of each other. " +
-			"The likeliest has the name; add the right one again with --revert to settle it")
+			"The likeliest has the name; add the right one again to settle it")
 		if p.flags.needsNewest {
 			p.fail(said, err)
 		} else if !p.flags.json {
