@@ -51,8 +51,11 @@ func TestTheExportIsWhatViewersPlayed(t *testing.T) {
 			s.waitUntilPlaying(s.viewers...)
 
 			var played [][]string
-			for _, tape := range tapes {
-				played = append(played, tape.pictures())
+			for i, tape := range tapes {
+				prints, skips := tape.pictures()
+				if played = append(played, prints); skips != nil {
+					t.Errorf("silent skip: viewer %d was given %+v", i, skips)
+				}
 			}
 			var v verdict
 			within(patience, func() bool { // the last seconds take a moment to be archived
@@ -171,6 +174,7 @@ func carryLate(in net.Conn, to string, by time.Duration) {
 type tape struct {
 	mu     sync.Mutex
 	prints []string
+	skips  []event // the records that left out numbers in silence
 }
 
 func (w *world) tape(viewer *peer) *tape {
@@ -179,19 +183,24 @@ func (w *world) tape(viewer *peer) *tape {
 	t := new(tape)
 	w.workers.Go(func() {
 		defer played.Body.Close()
-		readPlayed(bufio.NewReader(played.Body), func(_ event, chunk []byte) {
+		var covered uint64
+		readPlayed(bufio.NewReader(played.Body), func(e event, chunk []byte) {
 			t.mu.Lock()
 			defer t.mu.Unlock()
+			if covered != 0 && (e.skips(covered) || e.From > covered+1) {
+				t.skips = append(t.skips, e)
+			}
+			covered = max(covered, e.Seq, e.To)
 			t.prints = append(t.prints, pictures(chunk)...)
 		})
 	})
 	return t
 }
 
-func (t *tape) pictures() []string {
+func (t *tape) pictures() (prints []string, skips []event) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.prints
+	return t.prints, t.skips
 }
 
 // pictures gives a print of each picture in MP4 data that has only H.264, with one slice to a picture.

@@ -37,11 +37,11 @@ func (r *record) judgeOrder(v *verdict, l *life) {
 			case e.Seq <= covered:
 				v.add("number does not rise", "%v: played %d, having passed %d", l, e.Seq, covered)
 			case !played:
-			case e.Seq > covered+1:
+			case e.skips(covered):
 				v.add("silent skip", "%v: played %d after %d", l, e.Seq, last.Seq)
 			case now.source == before.source && now.index <= before.index:
 				v.add("wrong bytes", "%v: played the source's chunk %d after its chunk %d", l, now.index, before.index)
-			case e.Seq == last.Seq+1 && (now.source != before.source || now.index != before.index+1):
+			case (e.Seq == last.Seq+1 || e.Follows != 0) && (now.source != before.source || now.index != before.index+1):
 				v.add("replaced", "%v: %d is chunk %d of source %d, and %d is chunk %d of source %d",
 					l, last.Seq, before.index, before.source, e.Seq, now.index, now.source)
 			}
@@ -54,6 +54,9 @@ func (r *record) judgeOrder(v *verdict, l *life) {
 		}
 	}
 }
+
+// skips reports whether a chunk leaves out numbers after the last that was accounted for, and does not name that one as the chunk that it follows.
+func (e event) skips(covered uint64) bool { return e.Seq > covered+1 && e.Follows != covered }
 
 // judgeNumbers wants one content for each number, over all viewers and the archive.
 func (r *record) judgeNumbers(v *verdict) {

@@ -34,6 +34,14 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		l.events = append(l.events, event{Event: "state", State: state, at: seconds(at)})
 		slices.SortStableFunc(l.events, func(a, b event) int { return int(a.at - b.at) })
 	}
+	// jump has the numbers jump after 107, where some seconds are lost.
+	jump := func(l *life, follows uint64, lost int) {
+		l.events = slices.Delete(l.events, 9, 9+lost)
+		for i := range l.events[9:] {
+			l.events[9+i].Seq += 1000
+		}
+		l.events[9].Follows = follows
+	}
 	starve := func(l *life) { l.events = l.events[:12] } // its last chunk began at 10 s
 	failFetch := func(r *record, down int) {
 		r.fetches[0].sha256 = ""
@@ -122,6 +130,10 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		{"repeated", "number does not rise", func(_ *record, l *life) { l.events[30] = l.events[29] }},
 		{"back after a restart", "number does not rise", func(_ *record, l *life) { l.previous = &life{events: l.events[:3]} }},
 		{"skipped", "silent skip", func(_ *record, l *life) { l.events = slices.Delete(l.events, 9, 10) }},
+		{"a jump that says nothing", "silent skip", func(_ *record, l *life) { jump(l, 0, 0) }},
+		{"a jump that names the last chunk", "", func(_ *record, l *life) { jump(l, 107, 0) }},
+		{"a jump that names another", "silent skip", func(_ *record, l *life) { jump(l, 106, 0) }},
+		{"a jump that hides a lost second", "replaced", func(_ *record, l *life) { jump(l, 107, 1) }},
 		{"skipped with a gap", "", func(_ *record, l *life) { l.events[9] = event{Event: "gap", From: 108, To: 108} }},
 		{"gap over what was played", "false gap", func(_ *record, l *life) { l.events[9] = event{Event: "gap", From: 107, To: 108} }},
 		{"next chunk under a missing one's number", "replaced", func(_ *record, l *life) { l.events = l.events[:30]; l.events[29].sha256 = "29" }},

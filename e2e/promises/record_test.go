@@ -91,6 +91,7 @@ type event struct {
 	Event, State  string
 	Picture       string
 	Seq, From, To uint64
+	Follows       uint64
 	Size          int
 
 	at     time.Duration

@@ -13,6 +13,7 @@ import (
 
 	"umbra/internal/play/mixer"
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -35,6 +36,7 @@ type event struct {
 	from, to uint64 // the numbers that a gap or a chunk accounts for
 	chunk    *chunk.Chunk
 	overlaps bool      // the chunk begins with pictures that have been played
+	follows  uint64    // as in record.Record
 	at       time.Time // when the hub got it
 }
 
@@ -68,6 +70,7 @@ type Hub struct {
 	status  Status
 	chooser mixer.Chooser // for its figures. Each segmentCache has one of its own.
 	finders [chunk.Pictures]overlapFinder
+	last    [chunk.Pictures]*chunk.Chunk
 	closed  bool
 	changed chan struct{} // closed at the next event; nil while nobody waits
 }
@@ -214,6 +217,7 @@ func (h *Hub) add(e event) {
 	case e.kind == record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
 		e.overlaps = h.finders[e.picture].overlaps(e.chunk)
+		e.follows, h.last[e.picture] = h.joinedTo(e), e.chunk
 	}
 	e.passTo(&h.chooser)
 	if h.newest.next[e.picture] == 0 {
@@ -232,6 +236,17 @@ func (h *Hub) add(e event) {
 		h.events = h.events[1:]
 	}
 	h.wake()
+}
+
+// joinedTo returns the number of the chunk whose pictures a new one is proven to go on from, if numbers are left out between them with no gap.
+// A small chunk may go on from a full one.
+func (h *Hub) joinedTo(e event) uint64 {
+	for _, last := range []*chunk.Chunk{h.last[e.picture], h.last[chunk.Full]} {
+		if last != nil && e.from > max(last.Seq+1, h.newest.next[e.picture]) && chain.Seamless(last, e.chunk) {
+			return last.Seq
+		}
+	}
+	return 0
 }
 
 func (h *Hub) wake() {

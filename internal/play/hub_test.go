@@ -93,6 +93,35 @@ one
 	}
 }
 
+func TestPlayedNamesTheChunkBeforeAJumpOnlyIfItsPicturesGoOn(t *testing.T) {
+	chunks := takenOver(t)
+	end := len(chunks) - 1
+	for name, c := range map[string]struct {
+		last    *chunk.Chunk
+		gap     bool
+		follows uint64
+	}{
+		"a takeover that loses nothing": {chunks[end-1], false, chunks[end-1].Seq},
+		"a second is skipped":           {chunks[end-2], false, 0},
+		"the jump is a gap":             {chunks[end-1], true, 0},
+	} {
+		s := serve(t)
+		records := record.NewReader(s.open("/played").Body)
+		if s.Chunk(c.last); c.gap {
+			s.Gap(c.last.Seq+1, chunks[end].Seq-1)
+		}
+		s.Chunk(chunks[end])
+		s.Close()
+		var last record.Record
+		for r, err := records.Next(); err == nil; r, err = records.Next() {
+			last = r
+		}
+		if last.Seq != chunks[end].Seq || last.Follows != c.follows {
+			t.Errorf("%s: the last record is %+v", name, last)
+		}
+	}
+}
+
 func TestPlayedGivesTheSmallPictureOnlyIfAsked(t *testing.T) {
 	s := serve(t)
 	s.Small().State(playout.Joining)

@@ -92,7 +92,7 @@ func (e event) write(w io.Writer) error {
 	case record.Gap:
 		return record.WriteGap(w, e.picture, e.from, e.to)
 	case record.Chunk:
-		return record.WriteChunk(w, e.picture, e.chunk.Run, e.from, e.chunk.Parts...)
+		return record.WriteChunkAfter(w, e.picture, e.chunk.Run, e.from, e.follows, e.chunk.Parts...)
 	}
 	return nil
 }

@@ -38,6 +38,8 @@ type Record struct {
 	Run  string `json:"run"`
 	Seq  uint64 `json:"seq"` // absent, and so zero, in POST /source
 	Size int    `json:"size"`
+	// Follows is the number of the chunk whose pictures this one's directly follow, where the numbers jump with no gap. Otherwise it is zero.
+	Follows uint64 `json:"follows"`
 }
 
 // WriteState writes a state record.
@@ -55,11 +57,19 @@ func WriteGap(w io.Writer, picture chunk.Picture, from, to uint64) error {
 
 // WriteChunk writes a chunk whose bytes are the parts in order.
 func WriteChunk(w io.Writer, picture chunk.Picture, run, seq uint64, parts ...[]byte) error {
-	size := 0
+	return WriteChunkAfter(w, picture, run, seq, 0, parts...)
+}
+
+// WriteChunkAfter is WriteChunk with Record.Follows.
+func WriteChunkAfter(w io.Writer, picture chunk.Picture, run, seq, follows uint64, parts ...[]byte) error {
+	size, jump := 0, ""
 	for _, part := range parts {
 		size += len(part)
 	}
-	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d,"picture":"%s","run":"%016x"}`+"\n", seq, size, picture, run); err != nil {
+	if follows != 0 {
+		jump = fmt.Sprintf(`,"follows":%d`, follows)
+	}
+	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d,"picture":"%s","run":"%016x"%s}`+"\n", seq, size, picture, run, jump); err != nil {
 		return err
 	}
 	for _, part := range parts {
