@@ -52,20 +52,20 @@ The machines were 36% busy on average, the lab's switch and the tunnels between 
 | Phase | The slowest 1%, beside the first 90% | Cause |
 | --- | --- | --- |
 | First picture, simulated | Hardly differ. 29% can reach only open hosts, against 26%. | Connecting takes the last tenth 4.1 s, against 2.1 s. Browsers take twice as long as the programs of the smaller runs. |
-| First picture, real | 95% can reach only open hosts, against 21%. | Waiting for others. From 180 s the open hosts had no free small slot for them, and the last tenth queued for 3 s on average. |
+| First picture, real | 95% can reach only open hosts, against 21%. | Waiting for others. The last tenth queued for 3 s on average, presumably for a small slot at an open host. |
 | Full picture | The last tenth queued for 123 s. Under 1% of those who got it can reach only open hosts, though they are a quarter of the crowd. | There is too little upload, and least at open hosts. |
 | A second, simulated | 18% had a fault above them, against 2%. 37% were 7 hops deep or more, against 12%. | The lost servers. The median lag of the full picture rose from 1.6 to 2.7 s, and needed 30 s to return. |
 | A second, real | 79% can reach only open hosts, against 22%. 96% were on the small picture, and under 1% had a fault above them. | Probably slow machines under open hosts. See below. |
 
 ## What follows
 
-**The machines wait, so the gain is in how they coordinate.** Computing is under a thousandth of a second's way.
+**The machines wait, so the gain is in how they coordinate.** A slice's ten datagrams cost about 1 ms of computing at each hop, of the 2.3 s that a second takes.
 
 1. **The typical second is at twice its limit, and the published lag hides that.** `lag_s` counts only the full picture, whose median is 1.54 s. Three fifths of the seconds are small ones, and bring the median to 2.32 s. Travel explains only 0.19 s. How the other second divides between waiting for a slot's pace, queues and repeats is not measured yet.
 2. **The first picture is at five times its limit,** and four fifths of that is asking and connecting.
 3. **Open hosts are the scarce thing.** Those who need one are the whole tail on real machines, and almost never get the full picture.
-4. **A full tree makes a slow machine everybody's problem.** The real run agreed with its simulation within 5% on the full picture until 160 s. It then ended with 13% fewer on it, six times the refusals for each join, and a median lag of 2.3 to 3.3 s.
-   That began 20 s before the servers were lost, so the fault is not the cause. Four servers were seen below home viewers, and the deepest viewer was 26 hops down, against 15.
+4. **A full tree makes a slow machine everybody's problem.** The real run agreed with its simulation within 6% on the full picture until 160 s. It then ended with 13% fewer on it, six times the refusals for each join, and a median lag of 2.3 to 3.3 s.
+   That began 20 s before the servers were lost, so the fault is not the cause. Three servers were seen below home viewers, and the deepest viewer was 26 hops down, against 15.
    The guess is that starved machines made relays late, late viewers searched, and nothing was spare to catch up with. The run kept no logs that could prove it, and the simulator has no slow machines.
    Of its 118 violations, 104 were viewers that were over 9 s behind without saying so, and 8 were joiners that were told late.
 
