@@ -37,6 +37,8 @@ func TestAPauseOutlastsARestartOfUmbra(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	p.waitText("state", "Paused")
 	p.press(" ")
+	p.waitText("state", "Not live")
+	p.click("#go-live")
 	p.waitFresh("the pause")
 }
 

@@ -90,6 +90,9 @@ func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 		eval[bool](p, `!document.getElementById("picture").pause()`)
 		shows("#state[data-tone=plain]")(p)
 	})
+	for _, p := range pages {
+		p.click("#go-live")
+	}
 	encoder.kill()
 	check("offline", shows("#state[data-tone=degraded]"))
 	if direction := eval[string](pages["ar"], "getComputedStyle(document.body).direction"); direction != "rtl" {

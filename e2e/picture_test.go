@@ -163,6 +163,8 @@ func TestScrollingAwayAndPausing(t *testing.T) {
 	p.waitText("state", "Paused")
 	time.Sleep(livePromise)
 	p.press(" ")
+	p.waitText("state", "Not live")
+	p.click("#go-live")
 	p.waitFresh("a pause")
 }
 

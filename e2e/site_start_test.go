@@ -48,6 +48,10 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 	files := siteFor(t, origin.Link)
 	var sizes sync.Map
 	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(path.Dir(r.URL.Path)) == "past" { // the picture must come without the code for going back
+			<-r.Context().Done()
+			return
+		}
 		sizes.Store(path.Base(r.URL.Path), len(files[strings.TrimPrefix(r.URL.Path, "/")]))
 		files.ServeHTTP(w, r)
 	}))

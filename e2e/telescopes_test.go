@@ -124,7 +124,7 @@ func TestTheAudienceIsToldOfTheShow(t *testing.T) {
 		}
 	}
 	viewer.getJSON("/status", &s)
-	player.click("#chapters a")
+	player.visit(viewer.HTTP + "/browse" + eval[string](player, `document.querySelector("#chapters a").hash`))
 	eventually(t, "the replay", func() bool { return eval[bool](player, `!!document.getElementById("to-live")`) })
 	player.waitText("clock", "Shown live at")
 	shown, err := time.Parse("Shown live at 2006-01-02 15:04:05 UTC", player.text("clock"))

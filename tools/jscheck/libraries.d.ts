@@ -20,5 +20,6 @@ declare global {
     getStartDate?(): Date;
     /** Safari's: whether the system's own full-screen player shows it. */
     webkitDisplayingFullscreen?: boolean;
+    webkitEnterFullscreen?(): void;
   }
 }

@@ -22,6 +22,29 @@ interface Segment {
   timeMs: number;
 }
 
+/** A chunk of the past. */
+interface Second {
+  seq: number;
+  picture: PictureName;
+  /** When it left the source, in Unix ms by the origin's clock. */
+  timeMs: number;
+  keyframe: boolean;
+}
+
+/** A chunk that was played, with the origin's signature and the header that this covers. */
+interface Kept extends Second {
+  signed: Uint8Array;
+  bytes: Uint8Array;
+}
+
+/** A place that has seconds of the past. Its methods throw an error in words for the user if it does not answer. */
+interface Holder {
+  /** In the order of playing. */
+  seconds(): Promise<Second[]>;
+  /** For the decoder of a seek, which gets its seconds in order. It is undefined if the second is gone, or cannot be decoded without one that is. */
+  segment(second: Second, seek: number): Promise<Segment | undefined>;
+}
+
 /** A record of /played. */
 interface Played {
   event: "state" | "gap" | "chunk";
@@ -36,11 +59,13 @@ interface Played {
 /** What the node is to do, as its first message says. */
 type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; saveData: boolean; played: string };
 
-/** The answer to "list", "show", "headings", "archived", "compare" or "keepers". */
+/** The answer to "list", "show", "headings", "archived", "open", "compare", "past" or "keepers". */
 interface Checked {
   kind: "checked";
   genuine?: boolean;
   allowed?: string[];
+  /** For "past", with the segment in bytes. */
+  place?: Omit<Segment, "bytes" | "timeMs">;
   /** The chunks of the show that can be fetched. Each line has a name, a time in Unix ms, and whether it is a keyframe, follows a break, and was not seen live. */
   bytes?: Uint8Array<ArrayBuffer>;
   /** Decisions about the title or a marker. A marker's time is zero if it was removed. */
@@ -56,6 +81,7 @@ type FromNode =
   | Checked
   | { kind: "status"; status: Status }
   | ({ kind: "played" } & Played)
+  | ({ kind: "keep" } & Kept)
   | ({ kind: "segment" } & Segment)
   /** The segments after this are for a new decoder. */
   | { kind: "restarted" }
@@ -65,10 +91,13 @@ type FromNode =
 
 type ToNode =
   | { kind: "relay" | "save-data"; on: boolean }
-  | { kind: "restart" }
+  /** With recent, the new decoder first gets the last few seconds again. */
+  | { kind: "restart"; recent?: boolean }
+  /** A verified chunk, for the decoder that looks back. */
+  | { kind: "past"; seek: number; seq: number; picture: PictureName; bytes: Uint8Array }
   | { kind: "quit" }
-  /** A keeper's answer to a request for a chunk, which is to be played or was unread. */
-  | { kind: "archived" | "compare"; name: string; bytes: Uint8Array }
+  /** A keeper's answer to a request for a chunk, which is to be played, to be given back bare, or was unread. */
+  | { kind: "archived" | "open" | "compare"; name: string; bytes: Uint8Array }
   /** A keeper's list of the show. */
   | { kind: "list"; from: string; bytes: Uint8Array }
   /** A keeper's signed records of the title and the markers. */

@@ -54,11 +54,16 @@ func post(kind string, message object, bytes []byte) {
 	message["kind"] = kind
 	var moved []any
 	if bytes != nil {
-		array := worker.Get("Uint8Array").New(len(bytes))
-		js.CopyBytesToJS(array, bytes)
+		array := arrayOf(bytes)
 		message["bytes"], moved = array, []any{array.Get("buffer")}
 	}
 	worker.Call("postMessage", message, moved)
+}
+
+func arrayOf(bytes []byte) js.Value {
+	array := worker.Get("Uint8Array").New(len(bytes))
+	js.CopyBytesToJS(array, bytes)
+	return array
 }
 
 func bytesOf(array js.Value) []byte {

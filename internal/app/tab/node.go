@@ -137,6 +137,11 @@ func (n *node) obey(message js.Value) {
 		n.report()
 	case "restart":
 		n.output.restart()
+		if message.Get("recent").Truthy() {
+			n.output.showRecent()
+		}
+	case "past":
+		n.output.showPast(message)
 	case "quit":
 		// A page that is closing cannot wait for its children to move, so it skips to the end of that wait. Its parent can then give them its slot.
 		n.turn(n.viewer.Quit)

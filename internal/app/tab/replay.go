@@ -53,6 +53,9 @@ func (r *replayer) obey(message js.Value) {
 			r.output.showVideo(chunk.Full, chunk.Moment{Seq: at.Seq, Time: at.Time}, data)
 		}
 		post("checked", object{"genuine": genuine}, nil)
+	case "open":
+		data, _, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
+		post("checked", object{"genuine": err == nil}, data)
 	case "compare":
 		name := message.Get("name").String()
 		data, _, err := archived.Open(r.broadcast, name, bytesOf(message.Get("bytes")))

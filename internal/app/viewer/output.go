@@ -7,6 +7,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/base/health"
 	"umbra/internal/play"
+	"umbra/internal/play/past"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -30,6 +31,7 @@ type output struct {
 	mark    *datadir.Mark
 	marking chan struct{} // holds a token while the mark is being written
 	hub     *play.Hub
+	past    *past.Store // nil with no player
 	keep    func(*chunk.Chunk)
 	health  *health.Set
 }
@@ -76,6 +78,7 @@ func startOutput(mark *datadir.Mark, hub *play.Hub, keep func(*chunk.Chunk), war
 func (o *output) State(s playout.State) {
 	o.events <- func() {
 		o.hub.State(s)
+		o.past.State(chunk.Full, s)
 		// Joining and Refused are no word from the origin on whether the broadcast is open.
 		if ended := s == playout.Ended; ended != o.last.Ended && s != playout.Joining && s != playout.Refused {
 			o.noteEnded(ended)
@@ -99,6 +102,7 @@ func (o *output) Gap(from, to uint64) { o.events <- func() { o.hub.Gap(from, to)
 func (o *output) Play(c *chunk.Chunk) {
 	o.events <- func() {
 		o.note(played{Seq: max(c.Seq, o.last.Seq), Proof: c.Proof[:]})
+		o.past.Chunk(chunk.Full, c)
 		o.hub.Chunk(c)
 		o.keep(c)
 	}
@@ -107,7 +111,12 @@ func (o *output) Play(c *chunk.Chunk) {
 // smallOutput is the same for the small picture, which is not archived.
 type smallOutput struct{ *output }
 
-func (o smallOutput) State(s playout.State) { o.events <- func() { o.hub.Small().State(s) } }
+func (o smallOutput) State(s playout.State) {
+	o.events <- func() {
+		o.hub.Small().State(s)
+		o.past.State(chunk.Small, s)
+	}
+}
 
 func (o smallOutput) Gap(from, to uint64) { o.events <- func() { o.hub.Small().Gap(from, to) } }
 
@@ -120,6 +129,7 @@ func (o smallOutput) Play(c *chunk.Chunk) {
 		}
 		now.Seq = max(c.Seq, now.Seq)
 		o.note(now)
+		o.past.Chunk(chunk.Small, c)
 		o.hub.Small().Play(c)
 	}
 }

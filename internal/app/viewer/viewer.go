@@ -22,6 +22,7 @@ import (
 	"umbra/internal/net/ownline"
 	"umbra/internal/net/wire"
 	"umbra/internal/play"
+	"umbra/internal/play/past"
 	"umbra/internal/tree"
 )
 
@@ -62,7 +63,8 @@ type viewer struct {
 	cfg      Config
 	settings settings
 	hub      *play.Hub
-	smallHub *play.Hub // has all of the small picture, for a gateway
+	smallHub *play.Hub   // has all of the small picture, for a gateway
+	past     *past.Store // nil with no player
 	keeper   *archive.Peer
 	limiter  *limiter
 	sawEnd   bool // an earlier process saw the broadcast end
@@ -125,6 +127,11 @@ func Run(ctx context.Context, cfg Config) error {
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
 	out.last, out.witness, v.sawEnd = last, v.witness, last.Ended
+	if !cfg.Headless {
+		v.past = past.NewStore(dir.Path)
+		out.past = v.past
+		d.Go(v.past.Run)
+	}
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
@@ -209,6 +216,7 @@ func (v *viewer) route(token string) {
 		v.Web.Handle("/", web.Handler(web.Viewer))
 		httpapi.Control(v.Web, "save-data", v.setSaveData)
 		v.hub.Register(v.Web.ServeMux)
+		(&past.Server{Store: v.past, Archive: v.keeper.ShowReader()}).Register(v.Web.ServeMux)
 		v.Web.LimitSendBuffers(play.SendBuffer)
 	}
 	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)

@@ -57,6 +57,7 @@ func Handler(home Page) http.Handler {
 		mux.HandleFunc("GET /report", report.serve)
 	}
 	mux.HandleFunc("GET /assets/{name}", serveAsset)
+	mux.HandleFunc("GET /assets/past/{name}", serveAsset)
 	mux.HandleFunc("GET /assets/vendor/{name}", serveAsset)
 	return mux
 }

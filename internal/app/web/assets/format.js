@@ -33,6 +33,13 @@ export function roughly(s) {
   return plural(s / 3600, "hour");
 }
 
+/** As on a clock, such as 2:05 or 1:02:05, with the days in front. @param {number} ms */
+export function clockTime(ms) {
+  const s = Math.ceil(ms / 1000), days = Math.floor(s / 86400);
+  const clock = new Date(s * 1000).toISOString().slice(11, 19);
+  return days ? `${days} d ${clock}` : clock.replace(/^(00:)?0?/, "");
+}
+
 /** Astronomers keep UTC. @param {string | number} time */
 export const utc = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 

@@ -14,6 +14,21 @@ export function keepAboveFullScreen(video, note) {
 }
 
 /**
+ * An iPhone lets only a video fill the screen.
+ * @param {HTMLVideoElement} video
+ * @param {Element} element the video, or the stage around it
+ */
+export async function toggleFullScreen(video, element) {
+  try {
+    if (document.fullscreenElement) await document.exitFullscreen();
+    else if (element.requestFullscreen) await element.requestFullscreen();
+    else video.webkitEnterFullscreen?.();
+  } catch {
+    // The browser may refuse, as it does in a frame that was not allowed that.
+  }
+}
+
+/**
  * An iPhone's full screen shows nothing of the page, but it does show captions. So there the note is one.
  * @param {HTMLVideoElement} video
  * @returns {(note: string) => void} sets the note, which may be empty

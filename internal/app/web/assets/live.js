@@ -24,6 +24,8 @@ export class LivePicture extends Picture {
   #end = 0;
   /** How many chunks umbra has played. It falls when umbra restarts, whose playlist then starts anew. */
   #chunks = 0;
+  /** Whether the past has the video. */
+  #stopped = false;
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
@@ -38,6 +40,7 @@ export class LivePicture extends Picture {
     super.follow(status);
     this.failed ||= status.counters.chunks < this.#chunks;
     this.#chunks = status.counters.chunks;
+    if (this.#stopped) return;
     const flowing = status.state === "live" || status.state === "behind";
     const inStep = !this.failed && this.lagS - status.lag_s < LOST_BEYOND_S;
     if (this.loaded && (!flowing || inStep || this.paused)) this.#inStepAt = now;
@@ -47,10 +50,24 @@ export class LivePicture extends Picture {
     }
   }
 
+  /** Leaves the video to the past. */
+  leave() {
+    this.stop();
+    this.stopSteering();
+    this.#stopped = true;
+  }
+
+  /** Takes the video back. */
+  returnToLive() {
+    [this.#stopped, this.#inStepAt] = [false, performance.now()];
+    this.forgetFrame();
+    this.load(PLAYLIST);
+  }
+
   #keepDistance() {
     const { video } = this;
     const end = bufferedEnd(video);
-    if (video.paused || video.seeking || Number.isNaN(end) || end === this.#end) return;
+    if (this.#stopped || video.paused || video.seeking || Number.isNaN(end) || end === this.#end) return;
     this.#end = end;
     this.steer(AIM_S);
   }

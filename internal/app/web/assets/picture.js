@@ -78,6 +78,7 @@ export class Picture extends Screen {
   stop() {
     this.#hls?.off(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
     this.#hls?.destroy();
+    this.#hls = undefined;
   }
 
   /**

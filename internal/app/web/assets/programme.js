@@ -1,7 +1,7 @@
 // What the operator tells the audience: the title, a countdown, the telescope on air, announcements and markers.
 
 import { fill, make, write } from "./dom.js";
-import { utc } from "./format.js";
+import { clockTime, utc } from "./format.js";
 
 /** The name of the telescope changes when the picture does, which is this much after its first frame was made, at most. */
 const NOTES_TRAIL_MS = 1000;
@@ -27,27 +27,25 @@ export function followProgramme(status) {
   programme = status.programme ?? {};
 }
 
-/** As on a clock, such as 2:05 or 1:02:05, with the days in front. @param {number} ms */
-function timeLeft(ms) {
-  const s = Math.ceil(ms / 1000), days = Math.floor(s / 86400);
-  const clock = new Date(s * 1000).toISOString().slice(11, 19);
-  return days ? `${days} d ${clock}` : clock.replace(/^(00:)?0?/, "");
-}
+/** The markers whose time has come. A replay has no clock, and gets them all. */
+export const pastMarkers = () => programme.markers?.filter(({ time_ms }) => !(time_ms > originMs())) ?? [];
 
 /**
  * Brings the page up to date.
  * @param {number} pictureMs when the frame on the screen left the source; NaN if there is none
  * @param {(timeMs: number) => string} replayAt the address of the replay from a time
  * @param {boolean} waitingForSource if so, and there is no picture, the curtain has the countdown
+ * @param {boolean} isPast whether the viewer has gone back. An announcement is always the present one.
  * @returns {{title: string, countdown: string, spoken: string}} spoken is the text for a full screen that shows only captions
  */
-export function showProgramme(pictureMs, replayAt, waitingForSource) {
-  const { title = "", telescope = "", starts_ms: startsMs = 0, announcement, markers = [] } = programme;
+export function showProgramme(pictureMs, replayAt, waitingForSource, isPast) {
+  const { title = "", telescope = "", starts_ms: startsMs = 0, announcement } = programme;
   if (!(pictureMs < cutAtMs)) shownTelescope = telescope;
+  else if (isPast) shownTelescope = ""; // the page does not know which was on air then
   const inTouch = performance.now() - inTouchAtMs < OUT_OF_TOUCH_S * 1000;
   const announced = inTouch && announcement && originMs() < announcement.until_ms ? announcement.text : "";
   const counting = originMs() < startsMs;
-  const countdown = counting ? `Starts in ${timeLeft(startsMs - originMs())}` : "";
+  const countdown = counting ? `Starts in ${clockTime(startsMs - originMs())}` : "";
   write({
     title,
     telescope: shownTelescope,
@@ -55,7 +53,7 @@ export function showProgramme(pictureMs, replayAt, waitingForSource) {
     announcement: announced,
     countdown: waitingForSource && Number.isNaN(pictureMs) ? "" : countdown,
   });
-  fill("chapters", chapterLinks(markers.filter(({ time_ms }) => !(time_ms > originMs())), replayAt)); // a replay has no clock, and shows them all
+  fill("chapters", chapterLinks(pastMarkers(), replayAt));
   return { title, countdown, spoken: announced };
 }
 
@@ -78,7 +76,7 @@ export function showClock(timeMs, wasLive) {
 }
 
 /** A jump to a marker starts this much before it. The operator marks what they have just seen, and that was 3 s old. */
-const LEAD_IN_MS = 5000;
+export const LEAD_IN_MS = 5000;
 
 /** The time at which the page's address asks the replay to start, or NaN. */
 export const askedTimeMs = () => Number(/^#at=(\d+)$/.exec(location.hash)?.[1]) - LEAD_IN_MS;

@@ -51,13 +51,23 @@ export class Screen {
     document.addEventListener("visibilitychange", () => (this.#drawn = NaN));
   }
 
-  /** Plays a source that the video has just been given. */
-  start() {
+  /** Plays a source that the video has just been given. @param {boolean} [paused] */
+  start(paused) {
     this.loaded = true;
     this.failed = this.refused = this.ranOut = false;
     this.#drawn = NaN;
     // A browser that refuses to start by itself shows its play button.
-    this.video.play().catch(() => {});
+    if (!paused) this.video.play().catch(() => {});
+  }
+
+  /** Forgets the frame that was last on the screen, because another picture has had the video since. */
+  forgetFrame() {
+    this.#shownTimeMs = NaN;
+  }
+
+  /** The origin's time in Unix ms; NaN if unknown. */
+  get originMs() {
+    return performance.now() + this.#clockOffsetMs;
   }
 
   /** Takes each new status of umbra. @param {Status} status */
@@ -69,6 +79,11 @@ export class Screen {
     if (!this.#leavingFull || wasLeaving) return;
     this.#bracedUntilMs = performance.now() + LONGEST_BRACE_MS;
     if (this.#steered) braceForSmall(this.video, Infinity);
+  }
+
+  /** Has follow leave the video alone, until it is steered again. */
+  stopSteering() {
+    this.#steered = false;
   }
 
   /** Steers a live video. Call it just after a chunk has come. @param {number} aimS the seconds to have in hand now */
@@ -129,6 +144,6 @@ export class Screen {
   /** How far the frame last on the screen is behind live, in seconds; NaN before the first. */
   get lagS() {
     this.#shownTimeMs = this.sourceTimeMs || this.#shownTimeMs;
-    return (performance.now() + this.#clockOffsetMs - this.#shownTimeMs) / 1000;
+    return (this.originMs - this.#shownTimeMs) / 1000;
   }
 }

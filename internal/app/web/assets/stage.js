@@ -4,10 +4,10 @@ import { showBuilding } from "./building.js";
 import { captionsOf } from "./captions.js";
 import { fill, find, make, say, setAttribute, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
-import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
+import { captionInFullScreen, keepAboveFullScreen, toggleFullScreen } from "./fullscreen.js";
 import { stepOverHoles } from "./holes.js";
 import { translate } from "./language.js";
-import { followProgramme, showProgramme } from "./programme.js";
+import { askedTimeMs, followProgramme, showProgramme } from "./programme.js";
 import { showQuality } from "./quality.js";
 import { withCountdown } from "./states.js";
 import { showWarnings } from "./warnings.js";
@@ -17,6 +17,7 @@ import { showWarnings } from "./warnings.js";
  * @property {import("./screen.js").Screen} picture
  * @property {typeof import("./states.js").describe} describe
  * @property {number} [keepers] how many are known, if the status does not say
+ * @property {{live: import("./past/rewind.js").Live, openHolders: () => Promise<{played: Holder, archived: Holder}>}} [past] if the page can go back
  * @property {string} staying what a person does to go on relaying, as an order
  */
 
@@ -43,27 +44,61 @@ let gapAt = -Infinity;
 /** Since when the stream has been live with no picture. */
 let blankSince = performance.now();
 
+/** @type {import("./past/rewind.js").Rewind | undefined} */
+let rewind;
+/** If its code does not come, the video keeps its own controls, and the markers lead to the replay. @type {"no" | "yes" | "failed"} */
+let rewindAsked = "no";
+/** Whether there is a picture for the keys to act on. */
+let operable = false;
+
+/** Whether the past has the video, or is about to. */
+export const isLookingBack = () => !!rewind?.lookingBack || !rewind && rewindAsked === "yes" && !!askedTimeMs();
+
+/** Loads what going back takes, once that cannot delay the first picture. @param {View} view */
+async function loadRewind(view) {
+  const { past, picture } = view;
+  const due = picture.showing || latest && (askedTimeMs() || latest.state === "ended" || latest.state === "source-idle");
+  if (rewindAsked !== "no" || past?.live !== picture || !due) return;
+  rewindAsked = "yes";
+  try {
+    const [{ Rewind }, holders] = await Promise.all([import("./past/rewind.js"), past.openHolders()]);
+    rewind = new Rewind(video, past.live, holders, () => hasKeepers(view), () => showStage(view));
+    if (latest) rewind.follow(latest);
+    showStage(view);
+  } catch {
+    rewindAsked = "failed";
+  }
+}
+
 /** @param {View} view */
-function showStage({ picture, describe, keepers }) {
+const hasKeepers = ({ keepers }) => !!(keepers ?? (latest?.archive?.keepers || latest?.archive?.link));
+
+/** @param {View} view */
+function showStage(view) {
   if (latest === undefined) return;
-  const now = performance.now();
+  loadRewind(view);
+  rewind?.show(latest, view.picture === view.past?.live);
+  const now = performance.now(), back = rewind?.lookingBack, picture = back?.picture ?? view.picture;
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
-  const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${find("replay", HTMLAnchorElement).getAttribute("href")}#at=${timeMs}`, latest?.state === "source-idle");
-  const words = withCountdown(describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 }), latest, picture.showing ? "" : programme.countdown);
-  const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
-  const archiveOnly = !picture.showing && !!(keepers ?? latest?.archive?.keepers) && !!latest?.warnings.some(({ code }) => code === "no-origin");
-  const uncovered = (picture.showing || picture.paused) && !over;
+  const replay = rewind?.inCharge ? "" : find("replay", HTMLAnchorElement).getAttribute("href");
+  const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${replay}#at=${timeMs}`, latest?.state === "source-idle" && !back, !!back);
+  const words = back?.words ?? withCountdown(view.describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 }), latest, picture.showing ? "" : programme.countdown);
+  const over = !back && latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
+  const archiveOnly = !back && !picture.showing && hasKeepers(view) && !!latest?.warnings.some(({ code }) => code === "no-origin");
+  const uncovered = operable = (picture.showing || picture.paused || !!back) && !over;
   const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
 
-  showQuality(picture.variant ?? latest?.showing);
+  // What umbra says of the two pictures is about the live one.
+  const showing = picture.variant ?? latest?.showing;
+  showQuality(back && showing ? { ...showing, why: undefined, state: showing.state === "ended" ? "ended" : "resting" } : showing);
   say("state", words.label, words.tone);
   write({
     "curtain-title": words.title ?? "",
     "curtain-detail": words.detail ?? "",
-    "lag": running && picture.ageS > 0 ? `${seconds(picture.ageS)} from the source` : "",
+    "lag": back?.lag ?? (running && picture.ageS > 0 ? `${seconds(picture.ageS)} from the source` : ""),
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
-  caption([translate(words.title ?? ""), translate(words.detail ?? ""), programme.spoken].filter(Boolean).join("\n"));
+  caption([translate(back?.lag ?? ""), translate(words.title ?? ""), translate(words.detail ?? ""), programme.spoken].filter(Boolean).join("\n"));
   const { track } = captionsOf(video);
   show({ captions: !!track });
   setAttribute(captionsButton, "aria-pressed", String(track?.mode === "showing"));
@@ -71,7 +106,8 @@ function showStage({ picture, describe, keepers }) {
   // Above a full screen, the link to the replay could be seen but not pressed.
   if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
   // Controls under the curtain would take the keyboard's focus unseen.
-  video.toggleAttribute("controls", uncovered);
+  video.toggleAttribute("controls", uncovered && !rewind?.inCharge);
+  setAttribute(video, "tabindex", uncovered ? "0" : "-1");
   const title = `${translate(words.label)} · ${programme.title || "umbra"}`;
   if (document.title !== title) document.title = title;
 }
@@ -109,6 +145,7 @@ export function openStage(view) {
       if (status.state === "ended") chunksAtEnd = status.counters.chunks;
       gapsSeen = status.counters.chunks === chunksAtEnd ? Infinity : status.counters.skips;
       view.picture.follow(status);
+      rewind?.follow(status);
       followProgramme(status);
       showCarrying(status, view.staying);
     }
@@ -129,15 +166,16 @@ addEventListener("click", ({ target, detail: clicks }) => {
 const KEYS = {
   " ": () => (video.paused ? video.play() : video.pause()),
   "m": () => (video.muted = !video.muted),
-  "f": () => (document.fullscreenElement ? document.exitFullscreen() : video.requestFullscreen?.()),
+  "f": () => toggleFullScreen(video, rewind?.inCharge && video.parentElement || video),
   "c": () => toggleCaptions(),
 };
 addEventListener("keydown", (event) => {
   const act = KEYS[event.key.toLowerCase()];
-  const ours = event.target === document.body || event.target === video && event.key !== " ";
-  if (!act || !ours || !video.controls || event.ctrlKey || event.altKey || event.metaKey) return;
+  const { target } = event, takesSpace = target === video ? video.controls : target instanceof HTMLButtonElement;
+  const ours = target === document.body || target instanceof Node && video.parentElement?.contains(target) && !(event.key === " " && takesSpace);
+  if (!act || !ours || !operable || event.ctrlKey || event.altKey || event.metaKey) return;
   event.preventDefault();
-  Promise.resolve(act()).catch(() => {}); // the browser may refuse to play, or to fill the screen
+  Promise.resolve(act()).catch(() => {}); // the browser may refuse to play
 });
 
 const captionsButton = find("captions", HTMLButtonElement);

@@ -13,7 +13,10 @@ import { describe } from "./states.js";
 /** An announcement takes up to 1.4 s to reach umbra in the queue, and should be on the screen within two. */
 const POLL_MS = 250;
 
-const showStage = openStage({ picture: new LivePicture(video), describe, staying: "Leave umbra running" });
+const picture = new LivePicture(video);
+// A browser with no Media Source, such as an older iPhone's, goes back only on the archive's page.
+const past = Hls.isSupported() ? { live: picture, openHolders: async () => (await import("./past/program.js")).holders } : undefined;
+const showStage = openStage({ picture, past, describe, staying: "Leave umbra running" });
 
 /** @param {Status} status */
 function showUpload(status) {

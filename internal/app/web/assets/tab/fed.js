@@ -2,7 +2,7 @@
 
 import { bufferedEnd } from "../distance.js";
 import { Screen } from "../screen.js";
-import { VideoSource } from "./source.js";
+import { VideoSource } from "../source.js";
 
 /** Seconds of video to have in hand just after a chunk has come. No playlist lies in between, so it is less than a program's page needs. */
 const AIM_S = 1.8;
@@ -10,9 +10,11 @@ const AIM_S = 1.8;
 const KEPT_S = 20;
 /** If the video stands still for this many segments, a new decoder takes over. */
 const STUCK_SEGMENTS = 5;
+/** After a return to live, the segments that come within this time are the last few seconds, all at once. */
+const BURST_MS = 2000;
 
 export class FedPicture extends Screen {
-  /** Asks for segments that a new decoder can start with. */
+  /** Asks for segments that a new decoder can start with, and maybe for the last few seconds again. @type {(recent: boolean) => void} */
   onRestart = () => {};
   /** @type {VideoSource | undefined} */
   #source;
@@ -21,6 +23,7 @@ export class FedPicture extends Screen {
   #end = NaN;
   #position = NaN;
   #stuck = 0;
+  #burstUntilMs = 0;
 
   /** @param {FromNode} message */
   take(message) {
@@ -28,7 +31,7 @@ export class FedPicture extends Screen {
     if (message.kind !== "segment" || this.#mode !== "taking") return;
     const { video } = this;
     const standing = video.currentTime === this.#position && !this.paused && !document.hidden;
-    this.#stuck = standing || this.#source?.backlog ? this.#stuck + 1 : 0;
+    if (performance.now() > this.#burstUntilMs) this.#stuck = standing || this.#source?.backlog ? this.#stuck + 1 : 0;
     this.#position = video.currentTime;
     if (this.failed && this.paused) return; // a new decoder would start to play
     // A hidden page may not be allowed to load a video at all. It then starts when it is seen.
@@ -41,16 +44,26 @@ export class FedPicture extends Screen {
     this.#source.add(message);
   }
 
-  /** Starts with a new decoder at the next keyframe. */
-  resume() {
+  /** Takes the video back from the past. If there is nothing to show, it must not go on playing that. */
+  returnToLive() {
+    this.video.removeAttribute("src");
+    this.video.load();
+    [this.loaded, this.#stuck, this.#burstUntilMs] = [false, 0, performance.now() + BURST_MS];
+    this.forgetFrame();
+    this.resume(true);
+  }
+
+  /** Starts with a new decoder, at the next keyframe or at a recent one. */
+  resume(recent = false) {
     this.#mode = "restarting";
     this.#source = undefined;
     this.#end = this.#position = NaN;
-    this.onRestart();
+    this.onRestart(recent);
   }
 
   /** Leaves the video to another picture. */
-  stop() {
+  leave() {
+    this.stopSteering();
     this.#mode = "stopped";
     this.#source = undefined;
   }
@@ -72,7 +85,7 @@ export class FedPicture extends Screen {
   #steer() {
     const { video } = this;
     const end = bufferedEnd(video);
-    if (Number.isNaN(end) || end === this.#end) return;
+    if (!this.#source || Number.isNaN(end) || end === this.#end) return;
     const first = Number.isNaN(this.#end);
     this.#end = end;
     if (this.ranOut) {

@@ -8,9 +8,11 @@ import { saving } from "./saving.js";
 
 /** How long a page that is closed gives its node to tell its parent and children. */
 const GOODBYE_MS = 50;
+/** How many chunks are held for the store, whose code comes after the first picture. */
+const MAX_EARLY = 30;
 
 /**
- * Joins the tree.
+ * Joins the tree, and returns what opens the holders of the past.
  * @param {Broadcast} broadcast
  * @param {import("./fed.js").FedPicture} picture
  * @param {(status: Status) => void} follow
@@ -23,6 +25,10 @@ export function join(broadcast, picture, follow, fail, delay) {
   // The connection to the first peer is made while the node downloads. A random one spreads the crowd.
   const first = broadcast.entries[Math.floor(Math.random() * broadcast.entries.length)] ?? broadcast.origins[0];
   const role = { first, leaf: relaying.leaf, relay: relaying.on, saveData: saving.on, played: recall("sessionStorage", played) };
+  /** @type {import("../past/store.js").Store | undefined} */
+  let store;
+  /** @type {Kept[]} */
+  let early = [];
   // Scripts around the player get events with what a program gives at /played and /status.
   const node = new Node({ ...broadcast, ...role }, (message) => {
     if (message.kind === "failed") {
@@ -37,6 +43,9 @@ export function join(broadcast, picture, follow, fail, delay) {
     } else if (message.kind === "played") {
       if (message.seq && message.seq > Number(recall("sessionStorage", played))) remember("sessionStorage", played, String(message.seq));
       dispatchEvent(new CustomEvent(message.picture === "full" ? "umbra-played" : "umbra-played-small", { detail: message }));
+    } else if (message.kind === "keep") {
+      if (store) store.add(message);
+      else early = [...early.slice(1 - MAX_EARLY), message];
     } else {
       picture.take(message);
     }
@@ -52,8 +61,15 @@ export function join(broadcast, picture, follow, fail, delay) {
     });
   });
   saving.addEventListener("change", () => node.send({ kind: "save-data", on: saving.on }));
-  picture.onRestart = () => node.send({ kind: "restart" });
+  picture.onRestart = (recent) => node.send({ kind: "restart", recent });
 
   // A page that comes back from the browser's cache has quit, and starts anew.
   addEventListener("pageshow", (event) => event.persisted && location.reload());
+
+  return async () => {
+    const holders = (await import("../past/tab.js")).openHolders(node, broadcast);
+    store = holders.store;
+    for (const chunk of early.splice(0)) store.add(chunk);
+    return holders;
+  };
 }

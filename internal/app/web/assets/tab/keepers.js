@@ -140,6 +140,11 @@ export class Keepers {
     this.#learn(guides, 0);
   }
 
+  /** Starts with the addresses that a page has. @param {Broadcast} broadcast @param {import("./node.js").Node} node */
+  static of({ keepers, entries, origins }, node) {
+    return new Keepers(keepers, [...entries, ...origins], async (addresses) => (await node.ask({ kind: "keepers", addresses })).allowed ?? []);
+  }
+
   /**
    * Gives some keeper's answer. It is "unavailable" if keepers say that they cannot give one, and "unanswered" if none says anything.
    * @param {string} request

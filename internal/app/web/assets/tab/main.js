@@ -5,7 +5,7 @@ import { offer } from "../forms.js";
 import { followProgramme } from "../programme.js";
 import { asShown } from "../quality.js";
 import { NO_H264 } from "../screen.js";
-import { openStage, video } from "../stage.js";
+import { isLookingBack, openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
 import { hasAddress } from "./address.js";
 import { FedPicture } from "./fed.js";
@@ -97,7 +97,7 @@ function showTrust(verified) {
 /** @param {() => string} why the page cannot verify, as of now */
 function useGateway(why) {
   showTrust(false);
-  picture.stop();
+  picture.leave();
   const shown = view.picture = gateway ??= new GatewayPicture(video, broadcast.gateway ?? "");
   view.describe = () => shown.words(why());
   showStage(null, [{ code: "unverified", severity: "notice", text: "This picture is not verified.", advice: `${why()} So it comes from the organisers' gateway.` }]);
@@ -179,6 +179,7 @@ function follow(status) {
     remembered = [...named, ...remembered].slice(0, MAX_REMEMBERED);
     remember("localStorage", KEEPERS, remembered.join(" "));
     view.keepers = remembered.length;
+    broadcast.keepers = [...new Set([...broadcast.keepers, ...named])];
   }
   const smallComes = status.showing?.picture === "small" && ["live", "source-idle"].includes(status.state);
   const unheard = status.unanswered_s > UNANSWERED_S && !status.parent && !smallComes;
@@ -191,8 +192,9 @@ function follow(status) {
   if (status.notes) remember("sessionStorage", NOTES, status.notes);
   followProgramme(withProgramme); // announcements stand over the gateway's picture too
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
-  if (cutOff && broadcast.gateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
-  if (starved && broadcast.gateway && gatewayHasMore()) return useGateway(whyStarved);
+  const mayUseGateway = broadcast.gateway && !isLookingBack();
+  if (cutOff && mayUseGateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
+  if (starved && mayUseGateway && gatewayHasMore()) return useGateway(whyStarved);
   if (!unheard && !starved) probe = undefined;
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
@@ -202,10 +204,11 @@ function follow(status) {
 
 function watchLive() {
   let started = false;
-  join(broadcast, picture, (status) => {
+  const openHolders = join(broadcast, picture, (status) => {
     started = true;
     if (!forbidden) follow(asShown(status));
   }, giveUp, delay);
+  view.past = { live: picture, openHolders };
   setTimeout(() => {
     overdue = true;
     if (!started && view.describe === describeInTime) showStage(null, []);
@@ -233,7 +236,7 @@ if (replaying) {
 const language = new URLSearchParams(location.search).get("lang");
 for (const link of language ? document.links : []) link.search += `${link.search ? "&" : ""}${new URLSearchParams({ lang: language ?? "" })}`;
 offer("link", broadcast.link);
-offer("address", location.href);
+offer("address", location.href.split("#")[0]);
 keepAwake(video);
 showTrust(true);
 // The host's own policy comes on top of the page's. What that forbids would pass for a failed download, or for video that cannot be played.

@@ -9,7 +9,7 @@ import { followHeadings } from "./headings.js";
 import { Keepers } from "./keepers.js";
 import { DELAYED, Node, pause } from "./node.js";
 import { survey, whyUnanswered } from "./show.js";
-import { VideoSource } from "./source.js";
+import { VideoSource } from "../source.js";
 
 /** How far past the playhead the video is filled, and how much is kept behind it. */
 const AHEAD_S = 15;
@@ -99,7 +99,7 @@ export class Replay extends Screen {
       if (message.kind === "delayed" || message.kind === "started") this.#delayed = message.kind === "delayed";
       if (message.kind === "segment") this.#add(message);
     });
-    this.#keepers = new Keepers(broadcast.keepers, [...broadcast.entries, ...broadcast.origins], async (addresses) => (await this.#node.ask({ kind: "keepers", addresses })).allowed ?? []);
+    this.#keepers = Keepers.of(broadcast, this.#node);
     video.addEventListener("seeking", () => {
       const { buffered, currentTime } = video;
       const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);

@@ -49,27 +49,8 @@ export async function survey(keepers, node, take, isUsedUp, isWanted) {
     await pause(SHORTEST_WAIT_MS);
     while (!isWanted() && !(performance.now() >= untilMs && isOver())) await pause(LOOK_EVERY_MS);
   };
-  const read = () => readShow(keepers, node);
   for (;;) {
-    /** @type {Set<string>} */
-    const asked = new Set();
-    let lists = 0;
-    /** Reports whether it got one. @param {number} wanted */
-    const addList = async (wanted) => {
-      for (let answer; (answer = await keepers.askAnother("list", asked, wanted)); ) {
-        if ((await node.ask({ kind: "list", from: answer.from, bytes: answer.body })).genuine) return ++lists > 0;
-        keepers.shun(answer.from);
-      }
-      return false;
-    };
-    const first = Array.from({ length: COMPARED }, () => addList(COMPARED));
-    const all = Promise.all(first);
-    await Promise.race([all, Promise.race(first).then(() => pause(PATIENCE_MS))]);
-    if (lists > 0 && lists < COMPARED) take({ ...await read(), coverage: "", mayBeShort: false });
-    await all;
-    let show = lists ? await read() : undefined;
-    take(show);
-    while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await read()));
+    const show = await askKeepers(keepers, node, take);
     if (!show?.chunks.length) {
       await pause(RETRY_MS);
     } else if (show.mayBeShort || show.unavailable) {
@@ -80,6 +61,36 @@ export async function survey(keepers, node, take, isUsedUp, isWanted) {
       await rest(waitMs, isUsedUp);
     }
   }
+}
+
+/**
+ * Is one round of survey, and gives the last show of that.
+ * @param {import("./keepers.js").Keepers} keepers
+ * @param {import("./node.js").Node} node
+ * @param {(show: Show | undefined) => void} take
+ */
+export async function askKeepers(keepers, node, take) {
+  const read = () => readShow(keepers, node);
+  /** @type {Set<string>} */
+  const asked = new Set();
+  let lists = 0;
+  /** Reports whether it got one. @param {number} wanted */
+  const addList = async (wanted) => {
+    for (let answer; (answer = await keepers.askAnother("list", asked, wanted)); ) {
+      if ((await node.ask({ kind: "list", from: answer.from, bytes: answer.body })).genuine) return ++lists > 0;
+      keepers.shun(answer.from);
+    }
+    return false;
+  };
+  const first = Array.from({ length: COMPARED }, () => addList(COMPARED));
+  const all = Promise.all(first);
+  await Promise.race([all, Promise.race(first).then(() => pause(PATIENCE_MS))]);
+  if (lists > 0 && lists < COMPARED) take({ ...await read(), coverage: "", mayBeShort: false });
+  await all;
+  let show = lists ? await read() : undefined;
+  take(show);
+  while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await read()));
+  return show;
 }
 
 /**

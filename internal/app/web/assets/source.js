@@ -1,7 +1,7 @@
 // Puts verified segments into a video element, through Media Source.
 
-import { captionsOf } from "../captions.js";
-import { Timeline } from "../segment.js";
+import { captionsOf } from "./captions.js";
+import { Timeline } from "./segment.js";
 
 /** An iPhone has only the managed kind, and may drop what it has buffered at any time. */
 const Source = self.MediaSource ?? self.ManagedMediaSource;

@@ -1,0 +1,188 @@
+//go:build unix
+
+package e2e
+
+// The timeline of the viewer's page, as a person uses it.
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+// waitPast waits until the page shows what was made at about a time, and says that this is not live.
+func (p *page) waitPast(what string, made time.Time) {
+	p.t.Helper()
+	began := time.Now()
+	eventually(p.t, what, func() bool {
+		off := time.Now().Add(-p.pictureLag()).Sub(made)
+		return p.text("state") == "Not live" && off > -3*time.Second && off < time.Second+min(time.Since(began), 2*time.Second)
+	})
+	p.t.Logf("%s: %.1f s", what, time.Since(began).Seconds())
+}
+
+// pressTimeline clicks the timeline, at a share of its length.
+func (p *page) pressTimeline(share float64) {
+	p.t.Helper()
+	at := eval[[]float64](p, `(r => [r.x + 8 + (r.width - 16) * %f, r.y + r.height / 2])(document.getElementById("timeline").getBoundingClientRect())`, share)
+	run(p, chromedp.MouseClickXY(at[0], at[1]))
+}
+
+func TestAViewerGoesBackToAMarkerFromBeforeItJoinedAndKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--title", "Totality from Luxor")
+	startKeepers(t, origin, 3)
+	publishClock(t, origin.RTMPURL)
+	site := serveSite(t, origin.Link)
+	waitArchived(t, origin, 8)
+	origin.control("announce", `{"text":"Glasses off","seconds":600}`, http.StatusNoContent)
+	origin.control("mark", `{"name":"Second contact"}`, http.StatusNoContent)
+	leadIn := time.Now().Add(-5 * time.Second)
+	waitArchived(t, origin, 14)
+	origin.control("announce", `{"text":"Glasses on","seconds":600}`, http.StatusNoContent)
+
+	for name, viewer := range map[string]*node{"program": startViewer(t, origin.Link), "site": site} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := openPage(t, viewer.HTTP)
+			p.waitFresh("opening the page")
+			joined := time.Now()
+			p.waitUntil(`document.getElementById("timeline")?.checkVisibility() && document.querySelector("#ticks i")`)
+			p.click("#mute")
+			p.look("timeline-live-" + name)
+			type place struct {
+				Peer     string
+				Counters struct{ Chunks, Gaps int }
+			}
+			var before, after place
+			viewer.getJSON("/status", &before)
+
+			p.click("#chapters a")
+			p.waitPast("the marker's moment", leadIn)
+			p.waitText("lag", "behind live")
+			p.look("timeline-past-" + name)
+			p.click("#full-screen")
+			p.waitUntil("document.fullscreenElement")
+			eventually(t, "the keepers' seconds to lead into the viewer's own", func() bool {
+				if state, note, said := p.text("state"), p.text("curtain-title"), p.text("announcement"); state != "Not live" || strings.Contains(note, "missing") || said != "Glasses on" {
+					t.Fatalf("in the past the page says %q and %q, and announces %q", state, note, said)
+				}
+				return p.pictureLag() < time.Since(joined.Add(2*time.Second))
+			})
+			p.waitText("behind", "behind live")
+			p.click("#go-live")
+			p.waitFresh("the return")
+			if !eval[bool](p, `!!document.fullscreenElement && !document.querySelector("video").muted`) {
+				t.Error("the sound or the full screen has not carried over")
+			}
+			if viewer.getJSON("/status", &after); after.Peer != before.Peer || after.Counters.Gaps != before.Counters.Gaps || after.Counters.Chunks < before.Counters.Chunks+8 {
+				t.Errorf("the viewer was %+v, and is %+v", before, after)
+			}
+			p.press("f")
+			p.waitUntil("!document.fullscreenElement")
+
+			p.tabTo("#timeline")
+			p.press(kb.PageDown)
+			p.waitPast("the marker, by the keyboard", leadIn)
+			p.waitUntil(`/behind live, Second contact/.test(document.getElementById("timeline").ariaValueText)`)
+			p.press(kb.End)
+			p.waitFresh("the key End")
+			p.pressTimeline(eval[float64](p, `Number(document.querySelector("#ticks i").style.getPropertyValue("--at")) + 0.004`))
+			p.waitPast("the marker, by the mouse", leadIn)
+
+			eval[bool](p, `!!(navigator.clipboard.writeText = async (link) => (self.link = link))`)
+			shared := time.Now().Add(-p.pictureLag())
+			eval[bool](p, `!document.getElementById("share").click()`)
+			link := eval[string](p, "self.link")
+			p.visit(viewer.HTTP + "/status")
+			p.visit(link)
+			p.waitPast("the link's moment", shared)
+		})
+	}
+}
+
+// fullAfter has the browser's storage refuse writes once it holds so many bytes.
+const fullAfter = `{
+	const put = IDBObjectStore.prototype.put, remove = IDBObjectStore.prototype.delete, sizes = new Map();
+	IDBObjectStore.prototype.put = function (chunk, key) {
+		if ([...sizes.values()].reduce((a, b) => a + b, chunk.bytes.length) > %d) throw new DOMException("", "QuotaExceededError");
+		sizes.set(key, chunk.bytes.length);
+		return put.call(this, chunk, key);
+	};
+	IDBObjectStore.prototype.delete = function (range) {
+		for (const key of sizes.keys()) if (range.includes(key)) sizes.delete(key);
+		return remove.call(this, range);
+	};
+}`
+
+func TestAPagesStoreKeepsWithinItsBounds(t *testing.T) {
+	t.Parallel()
+	address := serve(t, http.FileServer(http.Dir("../internal/app/web/assets"))) + "/tab/"
+	for _, c := range []struct {
+		name, script      string
+		size, least, most int
+	}{
+		{"with storage", "", 100, 900, 900},
+		{"without", withoutStorage, 100, 60, 60},
+		{"without, at a high rate", withoutStorage, 1e6, 16, 16},
+		{"with little", fmt.Sprintf(fullAfter, 30_000_000), 1e5, 200, 300},
+	} {
+		p := openBrowser(t)
+		p.prepare(c.script)
+		p.visit(address)
+		got := eval[struct{ Kept, Stored, Whole, Last int }](p, `import("/past/store.js").then(async ({Store}) => {
+			const store = new Store(), chunks = Math.min(1000, 5e7 / %[1]d);
+			for (let seq = 1; seq <= chunks; seq++) {
+				store.add({seq, picture: "full", timeMs: seq, keyframe: true, signed: Uint8Array.of(seq), bytes: new Uint8Array(%[1]d).fill(seq)});
+				if (seq %% 10 === 0) await new Promise((later) => setTimeout(later)).then(() => store.read(store.seconds[0]));
+				if (seq %% 10 === 0 && !%[2]t) await settled();
+			}
+			const read = await Promise.all(store.seconds.map((second) => store.read(second)));
+			const whole = read.filter((chunk) => chunk?.bytes[9] === chunk?.seq %% 256 && chunk.signed[0] === chunk.bytes[9]).length;
+			return {kept: read.length, whole, last: chunks - store.seconds.at(-1).seq, stored: %[2]t ? 0 : await settled()};
+
+			async function settled() {
+				const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+				for (;;) {
+					const [found] = await indexedDB.databases();
+					if (found) return result((self.database ??= await result(indexedDB.open(found.name))).transaction("chunks").objectStore("chunks").count());
+				}
+			}
+		})`, c.size, c.script == withoutStorage)
+		if got.Kept < c.least || got.Kept > c.most || got.Whole != got.Kept || got.Stored > got.Kept || got.Last != 0 {
+			t.Errorf("%s, the store ends as %+v", c.name, got)
+		}
+	}
+}
+
+func TestAPageNamesWhatItsPastLacksAndGoesBackAfterTheEnd(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	// The page has no storage, and three of its seconds are lost.
+	p := openPrepared(t, serveSite(t, origin.Link).HTTP, withoutStorage+`self.Worker = class extends Worker {
+		constructor(...args) {
+			super(...args);
+			let kept = 0;
+			this.addEventListener("message", (event) => event.data.kind === "keep" && (self.kept = ++kept) > 5 && kept <= 8 && event.stopImmediatePropagation());
+		}
+	}`)
+	p.waitFresh("opening the page")
+	p.waitUntil("self.kept > 13")
+	eval[string](p, `location.hash = "#at=%d"`, time.Now().Add(-time.Hour).UnixMilli())
+	p.waitText("curtain-title", "That moment is missing")
+	p.waitText("curtain-detail", "The picture skips 3 seconds from")
+
+	origin.control("end", "", http.StatusNoContent)
+	p.waitText("lag", "Recorded at")
+	p.waitText("replay", "Watch it again") // the past has played to the end
+	p.look("timeline-ended")
+	p.press(kb.ArrowLeft)
+	p.waitText("state", "Not live")
+	eventually(t, "a picture from before the end", func() bool { return p.pictureLag() < time.Hour && p.text("curtain-title") == "" })
+}

@@ -1,0 +1,203 @@
+// Plays the past in the page's one video. Each seek starts a new decoder at a keyframe, so it does not matter what came before.
+
+import { bufferedEnd } from "../distance.js";
+import { plural, utc } from "../format.js";
+import { Screen } from "../screen.js";
+import { VideoSource } from "../source.js";
+
+/** How far past the playhead the video is filled, and how much is kept behind it. */
+const AHEAD_S = 8, BEHIND_S = 5;
+const LOOK_EVERY_MS = 100;
+const RETRY_MS = 1000;
+/** A second is skipped once keepers have failed to give it this often. */
+const MAX_TRIES = 3;
+/** The page says that it waits once the picture has stood for this long. */
+const WAITING_MS = 700;
+const NOTE_MS = 8000;
+/** Chunks' times are this uneven by themselves. A longer step is a missing second, or a break. */
+const [UNEVEN_S, BREAK_S] = [0.6, 3];
+/** A video rounds the position that it is given. */
+const ROUNDING_S = 0.002;
+
+/** @typedef {{title: string, detail: string}} Note */
+
+const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
+
+/** @param {number} s */
+const length = (s) => (s < 120 ? plural(s, "second") : plural(s / 60, "minute"));
+
+/**
+ * Names what lies between two seconds that are played one after the other, if anything does.
+ * @param {Second & {lengthS: number}} last
+ * @param {Second} next
+ * @returns {Note | undefined}
+ */
+function noteBetween(last, next) {
+  const fromMs = last.timeMs + last.lengthS * 1000, gapS = (next.timeMs - fromMs) / 1000;
+  if (next.seq === last.seq + 1) return gapS > BREAK_S ? { title: "There was a break", detail: `Nothing was sent for ${length(gapS)}.` } : undefined;
+  return gapS > UNEVEN_S ? { title: "A part is missing", detail: `The picture skips ${length(gapS)} from ${utc(fromMs)} UTC.` } : undefined;
+}
+
+export class PastPicture extends Screen {
+  #past;
+  #onCaughtUp;
+  /** Counts the seeks and the stops. What an earlier one has begun ends when it sees another number. */
+  #seek = 0;
+  /** @type {VideoSource | undefined} */
+  #source;
+  /** The moment that was asked for, until it is on the screen. */
+  #aimMs = NaN;
+  /** Its position, from when that is known until the video is sent there. */
+  #aimS = NaN;
+  #failures = 0;
+  /** What to say when the video gets to a position. @type {(Note & {atS: number})[]} */
+  #notes = [];
+  /** @type {Note & {untilMs: number} | undefined} */
+  #note;
+  /** When the video last had something to show. */
+  #fedAtMs = 0;
+  #trouble = "";
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {import("./seconds.js").Past} past
+   * @param {() => void} onCaughtUp called when the video has played the newest second that anybody has
+   */
+  constructor(video, past, onCaughtUp) {
+    super(video);
+    this.#past = past;
+    this.#onCaughtUp = onCaughtUp;
+    video.addEventListener("seeked", () => {
+      if (Number.isNaN(this.#aimS) && video.currentTime > 0) this.#aimMs = NaN;
+    });
+  }
+
+  /** Takes the video, and shows a moment. @param {number} atMs zero for the beginning @param {boolean} paused */
+  go(atMs, paused) {
+    const seek = ++this.#seek;
+    [this.#aimMs, this.#aimS, this.#notes, this.#note, this.#trouble, this.#fedAtMs] = [atMs, NaN, [], undefined, "", performance.now()];
+    const source = this.#source = new VideoSource(this.video, (failed) => {
+      if (seek !== this.#seek) return;
+      this.failed ||= failed;
+      this.#moveToAim(false);
+    });
+    this.start(paused);
+    this.#play(seek, source, atMs);
+  }
+
+  /** Leaves the video to another picture. */
+  leave() {
+    this.#seek++;
+    [this.#source, this.loaded] = [undefined, false];
+  }
+
+  get playheadMs() {
+    return Number.isNaN(this.#aimMs) ? this.#source?.timeAt(this.video.currentTime) ?? NaN : this.#aimMs;
+  }
+
+  get sourceTimeMs() {
+    return this.playheadMs || NaN;
+  }
+
+  get showing() {
+    return Number.isNaN(this.#aimMs);
+  }
+
+  /** What the page has to say about this picture just now. @returns {Note | undefined} */
+  get note() {
+    const { video } = this, now = performance.now();
+    if (this.showing && (video.paused || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA)) this.#fedAtMs = now;
+    while (this.showing && this.#notes[0]?.atS <= video.currentTime + ROUNDING_S) this.#note = { ...this.#notes.splice(0, 1)[0], untilMs: now + NOTE_MS };
+    if (now - this.#fedAtMs > WAITING_MS) return { title: this.showing ? "Waiting for the next second" : "Going to that moment", detail: this.#trouble };
+    return this.#note && now < this.#note.untilMs ? this.#note : undefined;
+  }
+
+  /** Fills the video for one seek. @param {number} seek @param {VideoSource} source @param {number} atMs */
+  async #play(seek, source, atMs) {
+    const { video } = this, isCurrent = () => seek === this.#seek;
+    let second = await this.#past.startFor(atMs);
+    for (; !second && isCurrent(); second = await this.#past.startFor(atMs)) {
+      this.#trouble = this.#past.trouble || "Nothing of the show has been archived.";
+      await pause(2 * RETRY_MS);
+    }
+    /** The segments before the aim wait, so that the video does not begin to play them. @type {[Segment, number][] | undefined} */
+    let leadIn = [];
+    /** @type {Second & {lengthS: number, startS: number, offsetS: number} | undefined} */
+    let last;
+    const release = (/** @type {number} */ aimS) => {
+      this.#aimS = aimS;
+      for (const [segment, offsetS] of leadIn ?? []) source.add(segment, offsetS);
+      leadIn = undefined;
+    };
+    while (second && isCurrent()) {
+      const segment = await this.#load(second, seek);
+      if (!isCurrent()) return;
+      if (segment) {
+        // A program that has restarted begins its timeline again.
+        const offsetS = !last ? 0 : segment.startS + last.offsetS > last.startS ? last.offsetS : last.startS + last.lengthS - segment.startS;
+        const [startS, lengthS, intoS] = [segment.startS + offsetS, segment.endS - segment.startS, (atMs - second.timeMs) / 1000];
+        const note = last ? noteBetween(last, second) : atMs && intoS < -UNEVEN_S ? this.#notThere() : undefined;
+        if (note && intoS < 0) this.#notes.push({ ...note, atS: startS });
+        last = { ...second, lengthS, startS, offsetS };
+        source.keepFrom(video.currentTime - BEHIND_S);
+        if (leadIn) leadIn.push([segment, offsetS]);
+        else source.add(segment, offsetS);
+        if (leadIn && intoS < lengthS) release(startS + Math.max(0, intoS));
+      }
+      const done = second;
+      for (second = undefined; !second && isCurrent(); ) {
+        if (this.failed) return this.#passFailure();
+        const isFull = !leadIn && last && last.startS > (this.#aimS || video.currentTime) + AHEAD_S;
+        if (!isFull && (second = await this.#past.after(done)) || !isCurrent()) break;
+        if (!isFull && !last) return this.#onCaughtUp();
+        if (!isFull && last && leadIn) release(last.startS);
+        if (!isFull && this.#hasRunDry()) return this.#onCaughtUp();
+        await pause(LOOK_EVERY_MS);
+        if (isCurrent()) this.#moveToAim(!isFull);
+      }
+    }
+  }
+
+  /** @returns {Note} */
+  #notThere() {
+    return { title: "That moment is missing", detail: `${this.#past.trouble} This is the next one that can be played.`.trim() };
+  }
+
+  /** @param {import("./seconds.js").Held} second @param {number} seek */
+  async #load(second, seek) {
+    for (let tries = 0; tries < MAX_TRIES && seek === this.#seek; tries++) {
+      try {
+        const segment = await second.holder.segment(second, seek);
+        this.#trouble = "";
+        return segment;
+      } catch (error) {
+        this.#trouble = error instanceof Error ? error.message : "";
+        await pause(RETRY_MS);
+      }
+    }
+    if (seek === this.#seek) this.#past.giveUpOnKeepers();
+    return undefined;
+  }
+
+  /** @param {boolean} hasAll no more will come for now, so the video goes as near as it can */
+  #moveToAim(hasAll) {
+    const { video } = this, endS = bufferedEnd(video);
+    if (!(endS > this.#aimS || hasAll && endS && this.#aimS)) return;
+    video.currentTime = Math.max(video.buffered.start(0), Math.min(this.#aimS, endS - UNEVEN_S * Number(hasAll))) + ROUNDING_S;
+    this.#aimS = NaN;
+  }
+
+  #hasRunDry() {
+    const { video } = this, starved = !video.paused && video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA;
+    return starved && Number.isNaN(this.#aimS) && (this.showing ? bufferedEnd(video) - video.currentTime < 1 : performance.now() - this.#fedAtMs > RETRY_MS);
+  }
+
+  /** The decoder would refuse the same pictures again, so each try goes further, until one is past the next keyframe. */
+  #passFailure() {
+    this.#failures = this.showing ? 0 : this.#failures + 1;
+    const toMs = this.playheadMs + 1000 * 2 ** this.#failures;
+    if (!(toMs < this.#past.span.toMs)) return this.#onCaughtUp();
+    this.go(toMs, false);
+    this.#notes.push({ title: "A part is missing", detail: "The replay skipped a part that this browser cannot decode.", atS: 0 });
+  }
+}

@@ -1,0 +1,102 @@
+// What a page that runs umbra itself has played: signed chunks, in the browser's storage for as long as the page is open.
+
+/** The store keeps the last 15 minutes, within this many bytes. */
+const [KEPT_CHUNKS, KEPT_BYTES] = [900, 1e9];
+/** What the browser's storage has not taken stays in memory, within these bounds. */
+const [MEMORY_CHUNKS, MEMORY_BYTES] = [60, 16e6];
+/** Once the storage has been full, the store keeps to this share of what it had then. */
+const SHARE_WHEN_FULL = 0.8;
+const PREFIX = "umbra-played-", TABLE = "chunks";
+
+/** @typedef {{second: Second, key: number, size: number, inMemory?: Kept}} Entry */
+
+/** @template T @param {IDBRequest<T>} request @returns {Promise<T>} */
+const resultOf = (request) => new Promise((done, failed) => {
+  request.onsuccess = () => done(request.result);
+  request.onerror = () => failed(request.error);
+});
+
+/** Makes a database of this page's own. A browser deletes one only when no page has it open, so this asks for all others to go. */
+async function openDatabase() {
+  const name = PREFIX + crypto.getRandomValues(new Uint32Array(2)).join("-");
+  for (const other of await indexedDB.databases?.() ?? []) if (other.name?.startsWith(PREFIX)) indexedDB.deleteDatabase(other.name);
+  const request = indexedDB.open(name);
+  request.onupgradeneeded = () => request.result.createObjectStore(TABLE);
+  const database = await resultOf(request);
+  addEventListener("pagehide", () => {
+    database.close();
+    indexedDB.deleteDatabase(name);
+  });
+  return database;
+}
+
+export class Store {
+  /** @type {Entry[]} */
+  #entries = [];
+  #keys = 0;
+  #mostBytes = KEPT_BYTES;
+  /** Undefined if the browser refuses. */
+  #database = openDatabase().catch(() => undefined);
+
+  /** @param {Kept} chunk */
+  add(chunk) {
+    const { seq, picture, timeMs, keyframe } = chunk;
+    /** @type {Entry} */
+    const entry = { second: { seq, picture, timeMs, keyframe }, key: this.#keys++, size: chunk.bytes.length, inMemory: chunk };
+    this.#entries.push(entry);
+    this.#trim();
+    const bound = this.#mostBytes;
+    this.#change((table) => entry.inMemory && table.put(entry.inMemory, entry.key)).then(() => (entry.inMemory = undefined), (error) => {
+      if (error?.name !== "QuotaExceededError" || this.#mostBytes < bound) return;
+      this.#mostBytes = Math.max(MEMORY_BYTES, Math.min(this.#mostBytes, SHARE_WHEN_FULL * sizeOf(this.#entries)));
+      this.#trim();
+    });
+  }
+
+  /** In the order in which they were played. */
+  get seconds() {
+    return this.#entries.map(({ second }) => second);
+  }
+
+  /** Gives a chunk with its signed header, or nothing if it is no longer kept. @param {Second} wanted @returns {Promise<Kept | undefined>} */
+  async read({ seq, picture }) {
+    const entry = this.#entries.find(({ second }) => second.seq === seq && second.picture === picture);
+    if (!entry || entry.inMemory) return entry?.inMemory;
+    try {
+      const table = (await this.#database)?.transaction(TABLE).objectStore(TABLE);
+      return table && await resultOf(table.get(entry.key));
+    } catch {
+      return undefined; // the user has cleared the site's data
+    }
+  }
+
+  #trim() {
+    const old = beyond(this.#entries, KEPT_CHUNKS, this.#mostBytes);
+    const unwritten = beyond(this.#entries.filter(({ inMemory }) => inMemory), MEMORY_CHUNKS, MEMORY_BYTES);
+    const gone = new Set([...old, ...unwritten]);
+    for (const entry of gone) entry.inMemory = undefined;
+    this.#entries = this.#entries.filter((entry) => !gone.has(entry));
+    if (old.length) this.#change((table) => table.delete(IDBKeyRange.upperBound(old[old.length - 1].key))).catch(() => {});
+  }
+
+  /** Settles when the storage has taken a change. @param {(table: IDBObjectStore) => unknown} change */
+  async #change(change) {
+    const transaction = (await this.#database)?.transaction(TABLE, "readwrite", { durability: "relaxed" });
+    if (!transaction) throw new Error();
+    change(transaction.objectStore(TABLE));
+    await new Promise((done, failed) => {
+      transaction.oncomplete = done;
+      transaction.onabort = () => failed(transaction.error);
+    });
+  }
+}
+
+/** @param {Entry[]} entries */
+const sizeOf = (entries) => entries.reduce((sum, { size }) => sum + size, 0);
+
+/** The oldest entries, without which the rest are within two bounds. @param {Entry[]} entries @param {number} chunks @param {number} bytes */
+function beyond(entries, chunks, bytes) {
+  let count = 0;
+  for (let left = sizeOf(entries); entries.length - count > chunks || left > bytes; ) left -= entries[count++].size;
+  return entries.slice(0, count);
+}

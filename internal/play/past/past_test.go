@@ -1,0 +1,138 @@
+package past
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/play/mixer"
+	"umbra/internal/stream/chunk"
+)
+
+var key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func pick(place, size int) mixer.Pick {
+	header := chunk.Header{Seq: chunk.Number(1, uint32(place)), Time: unit.Instant(place) * unit.Instant(time.Second), Flags: chunk.Keyframe}
+	data := bytes.Repeat([]byte{byte(place)}, size)
+	return mixer.Pick{Chunk: chunk.Signer{Key: key}.Chunk(header, [][]byte{data[:size/2], data[size/2:]})}
+}
+
+func newStore(t *testing.T) *Store {
+	s := NewStore(t.TempDir())
+	s.free = func() int64 { return 1e12 }
+	t.Cleanup(func() {
+		for s.dropOldestFile() {
+		}
+	})
+	return s
+}
+
+func TestTheLastQuarterOfAnHourComesBackAsTheOriginSignedIt(t *testing.T) {
+	s := newStore(t)
+	for place := 1; place <= 2000; place++ {
+		s.keep(pick(place, 100))
+		if n := len(s.Seconds()); n < min(place, keptChunks) || n > keptChunks+fileChunks {
+			t.Fatalf("after %d chunks, %d are kept", place, n)
+		}
+	}
+	for _, second := range s.Seconds() {
+		c, err := s.Read(second.Picture, second.Seq)
+		want := pick(int(chunk.PlaceOf(second.Seq)), 100)
+		if err != nil || c.Verify(key.Public().(ed25519.PublicKey), c.Sig) != nil || !bytes.Equal(c.Bytes(), want.Bytes()) {
+			t.Fatalf("%+v came back wrong: %v", second, err)
+		}
+	}
+	if _, err := s.Read(chunk.Full, chunk.Number(1, 1)); !errors.Is(err, ErrNotKept) {
+		t.Errorf("the first chunk gives %v", err)
+	}
+	if left, _ := os.ReadDir(s.folder); len(left) > 0 && runtime.GOOS != "windows" {
+		t.Errorf("a crash would leave %v", left)
+	}
+}
+
+func TestTheStoreGivesWayOnAFullDriveAndGoesOn(t *testing.T) {
+	s := newStore(t)
+	room := int64(leftFree + 100*1000)
+	s.free = func() int64 { return room - s.bytes }
+	for _, c := range []struct{ room, least, most int }{{100, 70, 100}, {0, 0, 0}, {500, 200, 200}} {
+		room = int64(leftFree + c.room*1000)
+		for place := range 200 {
+			s.keep(pick(place, 1000))
+		}
+		if n := len(s.Seconds()); n < c.least || n > c.most {
+			t.Errorf("with room for %d chunks, %d are kept", c.room, n)
+		}
+	}
+}
+
+func TestADamagedChunkIsMissing(t *testing.T) {
+	s := newStore(t)
+	s.keep(pick(1, 100))
+	s.newest.WriteAt([]byte{0xff}, 50)
+	if _, err := s.Read(chunk.Full, chunk.Number(1, 1)); !errors.Is(err, ErrNotKept) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAStoreThatCannotWriteHoldsNobodyUp(t *testing.T) {
+	s := NewStore("/no/such/folder")
+	for place := range 10 * queuedChunks { // nothing takes them, as with a disk that hangs
+		s.Chunk(chunk.Full, pick(place, 100).Chunk)
+	}
+	if s.keep(<-s.queue); len(s.Seconds()) > 0 {
+		t.Error("a chunk is listed that was not written")
+	}
+}
+
+func TestTheStoresMemoryDoesNotGrowWithItsChunks(t *testing.T) {
+	inUse := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	s, before := newStore(t), inUse()
+	for place := range keptChunks + 100 {
+		s.keep(pick(place, 20_000))
+	}
+	if grown := inUse() - before; grown > 1e6 || s.bytes < 18e6 {
+		t.Errorf("%d bytes of chunks take %d of memory", s.bytes, grown)
+	}
+}
+
+func TestTheServerRefusesBadRequestsAndBoundsItsPages(t *testing.T) {
+	server, mux := &Server{Store: newStore(t)}, http.NewServeMux()
+	server.Register(mux)
+	server.Store.keep(pick(1, 100))
+	kept := fmt.Sprint("/past/played/", chunk.Number(1, 1))
+	get := func(target string) int {
+		w := httptest.NewRecorder()
+		mux.ServeHTTP(w, httptest.NewRequest("GET", target, nil))
+		return w.Code
+	}
+	for target, want := range map[string]int{
+		kept + "?picture=full&seek=1":        http.StatusNoContent, // it holds no video
+		kept + "?picture=small&seek=1":       http.StatusNotFound,
+		kept + "?picture=large&seek=1":       http.StatusBadRequest,
+		kept + "?picture=full":               http.StatusBadRequest,
+		"/past/played/x?picture=full&seek=1": http.StatusBadRequest,
+	} {
+		if got := get(target); got != want {
+			t.Errorf("%s gives %d, not %d", target, got, want)
+		}
+	}
+	for page := range 3 * maxPages {
+		get(fmt.Sprint(kept, "?picture=full&seek=1&page=", page))
+	}
+	if len(server.pages) != maxPages {
+		t.Errorf("%d pages are remembered", len(server.pages))
+	}
+}

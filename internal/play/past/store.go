@@ -1,0 +1,198 @@
+// Package past keeps what a viewer has played, and serves its page any second of the show: from that store, or else from the archive.
+package past
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/base/disk/drive"
+	"umbra/internal/play/mixer"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// The store keeps the last keptChunks that were played, which are 15 minutes, within keptBytes.
+	keptChunks = 900
+	keptBytes  = 1e9
+	// leftFree is the room on the drive that the store leaves to others, such as the archive. It shrinks for them.
+	leftFree = 500e6
+	// The store lets go of a whole file at a time. One holds up to this much.
+	fileChunks = 30
+	fileBytes  = 32e6
+	// queuedChunks may wait for a slow disk. Later ones are not kept, so the live picture never waits.
+	queuedChunks = 8
+)
+
+// ErrNotKept reports a second that the store does not have.
+var ErrNotKept = errors.New("that second is not kept")
+
+// Second names a chunk of the past.
+type Second struct {
+	Seq      uint64        `json:"seq"`
+	Picture  chunk.Picture `json:"picture"`
+	TimeMS   int64         `json:"timeMs"`
+	Keyframe bool          `json:"keyframe"`
+}
+
+// kept is where a chunk's bytes lie, and all else that makes it a signed chunk again.
+type kept struct {
+	Second
+	header chunk.Header
+	sig    [64]byte
+	file   *scratch
+	offset int64
+}
+
+// Store keeps the chunks that a player got, in either picture, for as long as the process runs.
+// Chunk and State must be called from one goroutine. The other methods are safe for concurrent use.
+type Store struct {
+	folder  string
+	free    func() int64
+	chooser mixer.Chooser
+	queue   chan mixer.Pick
+	newest  *scratch // the file that takes the next chunk, or nil
+
+	mu    sync.Mutex
+	kept  []kept
+	bytes int64
+}
+
+// NewStore returns a store that keeps its files in folder, once it runs.
+func NewStore(folder string) *Store {
+	return &Store{folder: folder, queue: make(chan mixer.Pick, queuedChunks), free: func() int64 {
+		if _, free, err := drive.Bytes(folder); err == nil {
+			return free
+		}
+		return leftFree + keptBytes
+	}}
+}
+
+// Chunk takes a chunk that was played. A nil store ignores it.
+func (s *Store) Chunk(picture chunk.Picture, c *chunk.Chunk) {
+	if s != nil {
+		s.enqueue(s.chooser.Chunk(picture, c))
+	}
+}
+
+// State takes a picture's state, which decides between the two. A nil store ignores it.
+func (s *Store) State(picture chunk.Picture, state playout.State) {
+	if s != nil {
+		s.enqueue(s.chooser.State(picture, state))
+	}
+}
+
+func (s *Store) enqueue(picks []mixer.Pick) {
+	for _, pick := range picks {
+		select {
+		case s.queue <- pick:
+		default:
+		}
+	}
+}
+
+// Run writes the chunks until ctx ends, and then deletes them. It does not wait for a disk that hangs.
+func (s *Store) Run(ctx context.Context) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case pick := <-s.queue:
+				s.keep(pick)
+			case <-ctx.Done():
+				for s.dropOldestFile() {
+				}
+				return
+			}
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	}
+	return nil
+}
+
+// keep writes a chunk if there is room. One that is left out is a second that the page names as missing.
+func (s *Store) keep(pick mixer.Pick) {
+	size := int64(pick.Size)
+	for s.exceedsBoundsWith(size) || s.free() < leftFree+size {
+		if !s.dropOldestFile() {
+			return
+		}
+	}
+	if f := s.newest; f == nil || f.chunks == fileChunks || f.size+size > fileBytes {
+		if s.newest, _ = newScratch(s.folder); s.newest == nil {
+			return
+		}
+	}
+	offset, err := s.newest.append(pick.Parts)
+	if err != nil {
+		if s.newest.chunks == 0 {
+			s.newest.Close()
+		}
+		s.newest = nil
+		return
+	}
+	second := Second{pick.Seq, pick.Picture, time.Duration(pick.Time).Milliseconds(), pick.Flags&chunk.Keyframe != 0}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept, s.bytes = append(s.kept, kept{second, pick.Header, pick.Sig, s.newest, offset}), s.bytes+size
+}
+
+func (s *Store) exceedsBoundsWith(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.kept) >= keptChunks+fileChunks || s.bytes+size > keptBytes
+}
+
+// dropOldestFile reports whether there was one.
+func (s *Store) dropOldestFile() bool {
+	s.mu.Lock()
+	if len(s.kept) == 0 {
+		s.mu.Unlock()
+		return false
+	}
+	oldest := s.kept[0].file
+	s.kept, s.bytes = slices.Delete(s.kept, 0, oldest.chunks), s.bytes-oldest.size
+	s.mu.Unlock()
+	if oldest == s.newest {
+		s.newest = nil
+	}
+	oldest.Close()
+	return true
+}
+
+// Seconds lists what is kept, in the order in which it was played.
+func (s *Store) Seconds() []Second {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seconds := make([]Second, len(s.kept))
+	for i, k := range s.kept {
+		seconds[i] = k.Second
+	}
+	return seconds
+}
+
+// Read returns a chunk as the origin signed it. One that the disk has damaged is not kept.
+func (s *Store) Read(picture chunk.Picture, seq uint64) (*chunk.Chunk, error) {
+	s.mu.Lock()
+	i := slices.IndexFunc(s.kept, func(k kept) bool { return k.Seq == seq && k.Picture == picture })
+	if i < 0 {
+		s.mu.Unlock()
+		return nil, ErrNotKept
+	}
+	k := s.kept[i]
+	s.mu.Unlock()
+	data := make([]byte, k.header.Size)
+	if _, err := k.file.ReadAt(data, k.offset); err != nil || sha256.Sum256(data) != k.header.Hash {
+		return nil, ErrNotKept
+	}
+	return &chunk.Chunk{Header: k.header, Sig: k.sig, Parts: [][]byte{data}}, nil
+}
