@@ -29,11 +29,12 @@ func newSiteCommand() *cobra.Command {
 	out := cmd.Flags().String("out", "", "the `DIR` to write to")
 	cmd.MarkFlagRequired("out")
 	gateway := addParsedFlag(cmd, "gateway", "", site.ParseGateway, "the `URL` of an HLS gateway, for browsers that cannot run umbra")
+	title := cmd.Flags().String("title", "", "the `TEXT` that chats and social networks show in the preview of a link to the page")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *out == "" {
 			return errors.New("--out needs a folder")
 		}
-		cfg := site.Config{LeftOut: func(err error, onlyReplay bool) {
+		cfg := site.Config{Title: *title, LeftOut: func(err error, onlyReplay bool) {
 			if onlyReplay {
 				cmd.PrintErrln("umbra: no origin was found, so the page has only the replay, and cannot show the broadcast live.")
 			}

@@ -10,7 +10,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strings"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
 
@@ -37,7 +36,7 @@ func (f Files) shorten() (err error) {
 		if !known || name == hlsLibrary { // that is minified already
 			continue
 		}
-		if strings.HasPrefix(name, "language-") {
+		if isLanguage(name) {
 			text, err = withPackedSentences(text)
 		}
 		if err != nil {

@@ -40,6 +40,8 @@ type Config struct {
 	Link invite.Link
 	// Gateway, if not nil, is an HLS playlist for browsers that cannot run umbra.
 	Gateway *url.URL
+	// Title is what the preview of a link to the page calls the show. It may be empty.
+	Title string
 	// LeftOut, if not nil, is told of names in the link that have no address, which the page then lacks.
 	LeftOut func(err error, onlyReplay bool)
 	// Inside, if not nil, is told of each address in the page that the internet cannot reach.
@@ -98,13 +100,14 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 		used["vendor/hls.js.LICENSE"] = assets["vendor/hls.js.LICENSE"]
 	}
 	used[loadScript] = assets[loadScript]
+	used.leaveOutProgramsParts(page)
 	if err := used.shorten(); err != nil {
 		return nil, err
 	}
 	load := used[loadScript]
 	delete(used, loadScript)
 	folder := "umbra-" + used.hash()
-	page = bytes.Replace(page, []byte("<!--site-->"), head(b, cfg.Gateway, assets), 1)
+	page = bytes.Replace(page, []byte("<!--site-->"), append(previewTags(cfg.Title), head(b, cfg.Gateway, assets)...), 1)
 	page = bytes.ReplaceAll(page, []byte(`href="/"`), []byte(`href="./"`))
 	// The script must listen before the first file is asked for. That is also before the policy, which would forbid it.
 	page = bytes.Replace(page, []byte("<link"), fmt.Appendf(nil, "<script>\n%s</script>\n<link", load), 1)
