@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 )
@@ -185,4 +186,61 @@ func TestAPageNamesWhatItsPastLacksAndGoesBackAfterTheEnd(t *testing.T) {
 	p.press(kb.ArrowLeft)
 	p.waitText("state", "Not live")
 	eventually(t, "a picture from before the end", func() bool { return p.pictureLag() < time.Hour && p.text("curtain-title") == "" })
+}
+
+func TestALinkToAMomentPlaysWithTheOriginGone(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	keeper := startKeepers(t, origin, 3)[0]
+	publishClock(t, origin.RTMPURL)
+	waitArchived(t, origin, 3)
+	moment := time.Now()
+	waitArchived(t, origin, 12)
+	origin.kill()
+	link := origin.Link + "/keepers/" + keeper.Listen
+	for _, address := range []string{serveSite(t, link).HTTP, startViewer(t, link).HTTP} {
+		p := openPage(t, fmt.Sprintf("%s/#at=%d", address, moment.Add(5*time.Second).UnixMilli()))
+		p.waitPast("the link's moment", moment)
+		p.waitText("lag", "Recorded at")
+		p.waitText("replay", "Watch it again")
+	}
+}
+
+func TestAPhoneGoesBackInAFrameByTouch(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL, "-x264-params", "intra-refresh=1") // no keyframe but the first is whole
+	files := siteFor(t, origin.Link)
+	p := openPage(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/framed" {
+			fmt.Fprint(w, `<!doctype html><meta name="viewport" content="width=device-width"><body style="margin: 0">
+				<iframe src="/?lang=fr" width="360" height="300" style="border: 0" allow="autoplay; fullscreen"></iframe>`)
+			return
+		}
+		files.ServeHTTP(w, r)
+	}))+"/framed")
+	run(p, chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	const framed = "frames[0].document.getElementById"
+	tap := func(id string, share float64) {
+		at := eval[[]float64](p, `(r => [r.x + r.width * %f, r.y + r.height / 2, r.height])(%s(%q).getBoundingClientRect())`, share, framed, id)
+		if at[2] < 44 {
+			t.Errorf("#%s is %.0f px high", id, at[2])
+		}
+		for _, touch := range []input.DispatchTouchEventParams{{Type: "touchStart", TouchPoints: []*input.TouchPoint{{X: at[0], Y: at[1]}}}, {Type: "touchEnd", TouchPoints: []*input.TouchPoint{}}} {
+			_, err := chromedp.Call(p.ctx, input.DispatchTouchEvent, touch)
+			must(t, err)
+		}
+	}
+	says := func(state string) { p.waitUntil(fmt.Sprintf(`%s("state").textContent === %q`, framed, state)) }
+	says("En direct")
+	p.waitUntil(framed + `("timeline")?.min < -14 && frames[0].document.querySelector(".idle")`)
+	eventually(t, "a tap to bring the controls back, and the next to go back", func() bool {
+		tap("timeline", 0.3)
+		return eval[bool](p, `%s("state").textContent === "En différé"`, framed)
+	})
+	p.waitUntil(`(v => v.played.length && v.played.end(0) - v.played.start(0) > 1)(frames[0].document.querySelector("video"))`)
+	p.waitUntil(framed + `("lag").textContent.includes("de retard sur le direct")`)
+	p.checkLayout("timeline-framed", 360)
+	tap("go-live", 0.5)
+	says("En direct")
 }

@@ -110,7 +110,6 @@ export const sentences = {
   // Going back
   "Not live": "ليس مباشرًا",
   "{} behind live": "التأخر عن المباشر: {}",
-  "Press play to go on from here.": "اضغط على زر التشغيل للمتابعة من هنا.",
   "The left and right arrows go back and forward by 10 seconds.": "السهمان الأيسر والأيمن للرجوع والتقدم 10 ثوانٍ.",
   "Player": "المشغّل",
   "Timeline of the show": "الخط الزمني للبث",

@@ -107,7 +107,6 @@ export const sentences = {
   // Going back
   "Not live": "En diferido",
   "{} behind live": "{} por detrás del directo",
-  "Press play to go on from here.": "Pulsa reproducir para seguir desde aquí.",
   "The left and right arrows go back and forward by 10 seconds.": "Las flechas izquierda y derecha retroceden y avanzan 10 segundos.",
   "Player": "Reproductor",
   "Timeline of the show": "Línea de tiempo de la emisión",

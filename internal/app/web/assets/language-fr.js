@@ -107,7 +107,6 @@ export const sentences = {
   // Going back
   "Not live": "En différé",
   "{} behind live": "{} de retard sur le direct",
-  "Press play to go on from here.": "Appuyez sur lecture pour reprendre ici.",
   "The left and right arrows go back and forward by 10 seconds.": "Les flèches gauche et droite reculent et avancent de 10 secondes.",
   "Player": "Lecteur",
   "Timeline of the show": "Chronologie de l’émission",

@@ -12,8 +12,8 @@ import { Timeline } from "./timeline.js";
 
 /** The live picture makes up for a pause that is shorter than this, by playing a little faster. */
 const SHORT_PAUSE_MS = 1200;
-/** A moment this near to the newest second's start is live. */
-const NEAR_LIVE_MS = 1000;
+/** The live picture is about this old, and a moment that is this near to it counts as live. */
+const [LIVE_LAG_MS, NEAR_LIVE_MS] = [3000, 1000];
 /** If the live picture has not come back by then, the page says why. */
 const RETURN_MS = 1500;
 const READ_PLAYED_EVERY_MS = 5000;
@@ -50,7 +50,7 @@ export class Rewind {
     const past = this.#past = new Past(played, archived, hasKeepers);
     this.#picture = new PastPicture(video, past, () => this.toLive());
     this.#timeline = new Timeline(video, this, () => past.readArchived());
-    reword({ paused: { label: "Paused", tone: "plain", title: "Paused", detail: "Press play to go on from here." } });
+    reword({ paused: { label: "Paused", tone: "plain" } });
     past.readPlayed();
     setInterval(() => past.readPlayed(), READ_PLAYED_EVERY_MS);
 
@@ -60,7 +60,8 @@ export class Rewind {
     addEventListener("hashchange", () => this.#followAddress());
     // The link to the replay in the header would leave the page, and so give up the viewer's place.
     document.getElementById("other-view")?.addEventListener("click", (event) => {
-      if (this.#mode === "absent" || !hasKeepers() || event.ctrlKey || event.metaKey) return;
+      const hasPlace = this.#status && ["live", "behind", "source-idle", "queued"].includes(this.#status.state) && !this.#status.warnings.length;
+      if (this.#mode === "absent" || !hasPlace || !hasKeepers() || event.ctrlKey || event.metaKey) return;
       event.preventDefault();
       this.go(0, false);
     });
@@ -86,7 +87,8 @@ export class Rewind {
   /** Shows a moment. @param {number} atMs zero for the beginning @param {boolean} paused */
   go(atMs, paused = this.#isPaused) {
     if (this.#mode === "absent" || Number.isNaN(atMs)) return;
-    if (atMs > this.#liveMs - NEAR_LIVE_MS && atMs > this.#past.span.toMs - NEAR_LIVE_MS) this.toLive();
+    const { toMs } = this.#past.span, liveMs = this.#status?.state === "live" && this.#nowMs - LIVE_LAG_MS;
+    if (toMs > 0 && atMs > Math.max(toMs, liveMs || 0) - NEAR_LIVE_MS) this.toLive();
     else this.#showPast(atMs, paused);
   }
 
@@ -121,6 +123,7 @@ export class Rewind {
   /** Brings the timeline up to date. @param {Status | null} status @param {boolean} present false while the video is the gateway's */
   show(status, present) {
     this.#status = status;
+    if (!present) this.#picture.leave();
     if (!present || this.#mode === "absent") this.#mode = present ? "live" : "absent";
     const [endMs, isPast] = [this.#endMs, this.#mode === "past"];
     const isOfThisShow = (/** @type {number} */ timeMs) => timeMs > endMs - LONGEST_SHOW_MS && timeMs < endMs && this.#hasKeepers();
@@ -144,11 +147,6 @@ export class Rewind {
   /** The origin's time, while the broadcast is on; else NaN. */
   get #nowMs() {
     return this.#status?.state === "ended" ? NaN : this.#picture.originMs;
-  }
-
-  /** The time of what the live picture shows or would show. */
-  get #liveMs() {
-    return this.#status?.state === "live" ? this.#nowMs - 3 * NEAR_LIVE_MS : this.#past.span.toMs + NEAR_LIVE_MS || Infinity;
   }
 
   /** Where the timeline ends. */
@@ -176,15 +174,19 @@ export class Rewind {
     if (this.#mode !== "returning") return;
     clearTimeout(this.#timer);
     this.#mode = "live";
+    this.#notePause();
     this.redraw();
   }
 
-  /** The live picture goes on being fed, and lets go of old video. So the past takes over at the frame where the user has paused. */
+  /**
+   * The live picture goes on being fed, and lets go of old video. So the past takes over at the frame where the user has paused.
+   * A pause in a hidden page is the browser's, as when a phone is locked, and ends at live.
+   */
   #notePause() {
     const atMs = this.#live.sourceTimeMs;
     if (this.#mode !== "live" || !this.#live.paused || !atMs || document.hidden) return;
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#mode === "live" && this.#live.paused && !document.hidden && this.#showPast(atMs, true), SHORT_PAUSE_MS);
+    this.#timer = setTimeout(() => this.#mode === "live" && this.#live.paused && this.#showPast(atMs, true), SHORT_PAUSE_MS);
   }
 
   #followAddress() {

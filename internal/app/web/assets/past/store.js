@@ -16,13 +16,24 @@ const resultOf = (request) => new Promise((done, failed) => {
   request.onerror = () => failed(request.error);
 });
 
-/** Makes a database of this page's own. A browser deletes one only when no page has it open, so this asks for all others to go. */
+/**
+ * Deletes the databases that closed pages have left. An open page holds the lock of its own.
+ * Where there are no locks, the browser puts off the deletion until that page has closed.
+ * @param {string} own
+ */
+async function deleteLeftovers(own) {
+  const held = (await navigator.locks?.query())?.held?.map(({ name }) => name);
+  for (const { name = "" } of await indexedDB.databases()) if (name.startsWith(PREFIX) && name !== own && !held?.includes(name)) indexedDB.deleteDatabase(name);
+}
+
+/** Makes a database of this page's own. */
 async function openDatabase() {
   const name = PREFIX + crypto.getRandomValues(new Uint32Array(2)).join("-");
-  for (const other of await indexedDB.databases?.() ?? []) if (other.name?.startsWith(PREFIX)) indexedDB.deleteDatabase(other.name);
+  navigator.locks?.request(name, () => new Promise(() => {})).catch(() => {});
   const request = indexedDB.open(name);
   request.onupgradeneeded = () => request.result.createObjectStore(TABLE);
   const database = await resultOf(request);
+  deleteLeftovers(name).catch(() => {});
   addEventListener("pagehide", () => {
     database.close();
     indexedDB.deleteDatabase(name);
