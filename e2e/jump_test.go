@@ -12,6 +12,9 @@ import (
 func TestThePageJumpsWithinOpenGOPsWithABPyramid(t *testing.T) {
 	t.Parallel()
 	_, _, _, p := startWatching(t, "-x264-params", "open-gop=1:bframes=3:b-adapt=0:b-pyramid=normal")
+	// The timeline must not hear of the pause, or it would take the video from the live picture.
+	p.waitUntil(`document.getElementById("timeline")`)
+	eval[bool](p, `!addEventListener("pause", (event) => event.stopPropagation(), true)`)
 	eval[bool](p, `(window.v = document.querySelector("video"), v.addEventListener("error", () => window.broke = true), v.pause(), true)`)
 	eventually(t, "six seconds to wait in the buffer", func() bool {
 		return eval[bool](p, "window.broke === true || v.buffered.length > 0 && v.buffered.end(v.buffered.length - 1) > v.currentTime + 6")

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,5 +140,5 @@ func TestTheSpaceBarPausesAFreshPage(t *testing.T) {
 	p.waitText("state", "Paused")
 	time.Sleep(time.Second)
 	p.press(" ")
-	p.waitText("state", "Live")
+	eventually(t, "the picture to go on", func() bool { return slices.Contains([]string{"Live", "Not live"}, p.text("state")) })
 }

@@ -14,17 +14,22 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"umbra/lab/clockstream"
 )
 
-// waitPast waits until the page shows what was made at about a time, and says that this is not live.
-func (p *page) waitPast(what string, made time.Time) {
+// noteLanding is a script that notes when the frame was made to which the video has last gone.
+var noteLanding = `addEventListener("seeked", () => (self.landed = Date.now() - ` + clockstream.LagScript + `), true)`
+
+// waitPast waits until a page with noteLanding has gone to about a time, and says that this is not live.
+// A frame is dated when the origin gets it, which on a busy machine is well after it was made.
+func (p *page) waitPast(what string, at time.Time) {
 	p.t.Helper()
-	began := time.Now()
 	eventually(p.t, what, func() bool {
-		off := time.Now().Add(-p.pictureLag()).Sub(made)
-		return p.text("state") == "Not live" && off > -3*time.Second && off < time.Second+min(time.Since(began), 2*time.Second)
+		off := time.UnixMilli(eval[int64](p, "self.landed ?? 0")).Sub(at)
+		return p.text("state") == "Not live" && off > -4*time.Second && off < 1500*time.Millisecond
 	})
-	p.t.Logf("%s: %.1f s", what, time.Since(began).Seconds())
+	eval[bool](p, "delete self.landed")
 }
 
 // pressTimeline clicks the timeline, at a share of its length.
@@ -50,7 +55,7 @@ func TestAViewerGoesBackToAMarkerFromBeforeItJoinedAndKeepsItsPlace(t *testing.T
 	for name, viewer := range map[string]*node{"program": startViewer(t, origin.Link), "site": site} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := openPage(t, viewer.HTTP)
+			p := openPrepared(t, viewer.HTTP, noteLanding)
 			p.waitFresh("opening the page")
 			joined := time.Now()
 			p.waitUntil(`document.getElementById("timeline")?.checkVisibility() && document.querySelector("#ticks i")`)
@@ -199,7 +204,9 @@ func TestALinkToAMomentPlaysWithTheOriginGone(t *testing.T) {
 	origin.kill()
 	link := origin.Link + "/keepers/" + keeper.Listen
 	for _, address := range []string{serveSite(t, link).HTTP, startViewer(t, link).HTTP} {
-		p := openPage(t, fmt.Sprintf("%s/#at=%d", address, moment.Add(5*time.Second).UnixMilli()))
+		p := openPage(t, address+"/status")
+		p.prepare(noteLanding)
+		p.visit(fmt.Sprintf("%s/#at=%d", address, moment.Add(5*time.Second).UnixMilli()))
 		p.waitPast("the link's moment", moment)
 		p.waitText("lag", "Recorded at")
 		p.waitText("replay", "Watch it again")
@@ -211,14 +218,17 @@ func TestAPhoneGoesBackInAFrameByTouch(t *testing.T) {
 	origin := startOrigin(t)
 	publishClock(t, origin.RTMPURL, "-x264-params", "intra-refresh=1") // no keyframe but the first is whole
 	files := siteFor(t, origin.Link)
-	p := openPage(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/framed" {
 			fmt.Fprint(w, `<!doctype html><meta name="viewport" content="width=device-width"><body style="margin: 0">
 				<iframe src="/?lang=fr" width="360" height="300" style="border: 0" allow="autoplay; fullscreen"></iframe>`)
 			return
 		}
 		files.ServeHTTP(w, r)
-	}))+"/framed")
+	}))
+	p := openPage(t, address+"/nothing")
+	p.prepare(`Object.defineProperty(navigator, "userAgent", {value: "Android"})`)
+	p.visit(address + "/framed")
 	run(p, chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	const framed = "frames[0].document.getElementById"
 	tap := func(id string, share float64) {

@@ -124,7 +124,11 @@ func TestTheAudienceIsToldOfTheShow(t *testing.T) {
 		}
 	}
 	viewer.getJSON("/status", &s)
-	player.visit(viewer.HTTP + "/browse" + eval[string](player, `document.querySelector("#chapters a").hash`))
+	player.click("#chapters a")
+	player.waitText("lag", "behind live")
+	// The archive's page takes the same address of a moment.
+	eval[string](player, `document.querySelector("header nav a").hash = document.querySelector("#chapters a").hash`)
+	player.click("header nav a")
 	eventually(t, "the replay", func() bool { return eval[bool](player, `!!document.getElementById("to-live")`) })
 	player.waitText("clock", "Shown live at")
 	shown, err := time.Parse("Shown live at 2006-01-02 15:04:05 UTC", player.text("clock"))

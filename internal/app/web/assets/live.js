@@ -1,5 +1,6 @@
 // Keeps a Picture close to live, and playing, whatever happens upstream.
 
+import { request } from "./api.js";
 import { bufferedEnd } from "./distance.js";
 import { Picture } from "./picture.js";
 
@@ -40,7 +41,7 @@ export class LivePicture extends Picture {
     super.follow(status);
     this.failed ||= status.counters.chunks < this.#chunks;
     this.#chunks = status.counters.chunks;
-    if (this.#stopped) return;
+    if (this.#stopped) return this.#keepWarm(status);
     const flowing = status.state === "live" || status.state === "behind";
     const inStep = !this.failed && this.lagS - status.lag_s < LOST_BEYOND_S;
     if (this.loaded && (!flowing || inStep || this.paused)) this.#inStepAt = now;
@@ -62,6 +63,13 @@ export class LivePicture extends Picture {
     [this.#stopped, this.#inStepAt] = [false, performance.now()];
     this.forgetFrame();
     this.load(PLAYLIST);
+  }
+
+  /** umbra makes segments only while somebody asks. After a time without, it would make them all at once, and hold the old ones too. @param {Status} status */
+  #keepWarm({ state }) {
+    if (state !== "live" || performance.now() - this.#inStepAt < RELOAD_AFTER_MS) return;
+    this.#inStepAt = performance.now();
+    request(PLAYLIST).catch(() => {});
   }
 
   #keepDistance() {

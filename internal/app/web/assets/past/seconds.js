@@ -29,10 +29,10 @@ class List {
   async read(freshMs = 0) {
     if (performance.now() - this.#readAtMs < freshMs) return;
     const holder = this.#holder;
-    await (this.#reading ??= holder.seconds().then(
-      (seconds) => void ([this.seconds, this.trouble] = [seconds.map((second) => ({ ...second, holder })), ""]),
-      (error) => void (this.trouble = error.message),
-    ).finally(() => ([this.#reading, this.#readAtMs] = [undefined, performance.now()])));
+    await (this.#reading ??= holder.seconds()
+      .then((seconds) => void ([this.seconds, this.trouble] = [seconds.map((second) => ({ ...second, holder })), ""]))
+      .catch((error) => void (this.trouble = error.message))
+      .finally(() => ([this.#reading, this.#readAtMs] = [undefined, performance.now()])));
   }
 
   /** The keyframe from which a decoder gets to a moment, if the list has that moment, or knows that nothing was sent then. @param {number} atMs */
