@@ -1,7 +1,8 @@
 // Starts the node's download, and gets the page's scripts and styles loaded after a first try has failed. It stands in the page itself, before them.
 
 {
-  const FILES = "script[src], link[rel=stylesheet]";
+  // What the page loads later, it can do without.
+  const FILES = "script[type=module], script[defer], head link[rel=stylesheet]";
   const LONGEST_PAUSE_S = 30;
   let recovering = false;
 
