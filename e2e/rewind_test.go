@@ -209,7 +209,7 @@ func TestALinkToAMomentPlaysWithTheOriginGone(t *testing.T) {
 		p.visit(fmt.Sprintf("%s/#at=%d", address, moment.Add(5*time.Second).UnixMilli()))
 		p.waitPast("the link's moment", moment)
 		p.waitText("lag", "Recorded at")
-		p.waitText("replay", "Watch it again")
+		p.waitText("state", "Not connected") // it has played all that there is
 	}
 }
 
