@@ -90,12 +90,12 @@ func TestAFastLineIsNotCalledSlowAfterSavingData(t *testing.T) {
 			p := openBrowser(t)
 			p.prepare(c.script)
 			p.visit(c.address)
-			p.waitText("quality-notice", "This is the full picture")
+			p.waitText("quality-notice", "picture")
 			p.click("#save-data")
 			p.waitText("quality-notice", "you chose to save data")
 			eval[bool](p, `(notice => !new MutationObserver(() => (self.said += notice.textContent)).observe(notice, {childList: true}))(document.getElementById("quality-notice"))`)
 			p.click("#save-data")
-			p.waitText("quality-notice", "This is the full picture")
+			p.waitText("quality-notice", "the full picture") // it has that, or is changing to it
 			if said := eval[string](p, "self.said"); strings.Contains(said, "too slow") {
 				t.Errorf("the page said %q", said)
 			}

@@ -31,7 +31,7 @@ describes the product as it is today.
 - [HLS that is the same on every gateway](gateway.md)
 - [How a chunk is cut into MP4 fragments](fragments.md)
 - [Joining chunks into one stream for players](players.md), and [what was tried for their remaining faults](players-limits.md)
-- [Keeping the browser's picture close to live](picture.md)
+- [Keeping the browser's picture close to live](picture.md), and [going back during the show](going-back.md)
 - [Building and shrinking the browser's WebAssembly](webassembly-build.md), and [the replay in a browser](browser-replay.md)
 - [From the tap to the picture](browser-join.md), [a fast start on a slow line](fast-start.md), and [what a browser costs](browser-cost.md)
 - [The console's picture of the tree](console.md), and [counting people](counting-people.md)

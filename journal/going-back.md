@@ -27,7 +27,17 @@ Nothing in the stream says when the show began, so until then the timeline start
 
 ## What each change gains
 
-FIGURES
+These were measured on 32 cores with a load of over 100, so they are upper bounds. The stream had a keyframe every 2 s.
+
+| From the press to the frame, in `TestPagesGoBackAndReturnInEveryBrowser` | Going back | Returning |
+| --- | --- | --- |
+| The program's page, in Chromium and in Firefox | 51 to 168 ms, and 101 to 258 ms | 131 to 439 ms, and 243 to 462 ms |
+| The site, in Chromium and in Firefox | 101 to 629 ms, and 86 to 1,013 ms | 101 to 162 ms, and 181 to 296 ms |
+
+- The site's node keeps the chunks since a recent keyframe, and gives them to the decoder that returns. Otherwise a return would wait for the next keyframe, which with OBS's default is up to 8 s away.
+- The timeline's code, 22 kB, loads after the first picture. What must come before it, with the rest of this release, took the download from 789,800 to 802,642 bytes.
+  Leaving the program's styles and sentences out of the site brought that to 789,213.
+- Over 17 minutes at 2 Mbps, the site's storage levelled off at 218 MB, its WebAssembly at 18.9 MB, and the page's heap stayed between 3 and 16 MB.
 
 ## Wrong guesses
 

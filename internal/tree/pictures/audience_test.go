@@ -102,7 +102,7 @@ func TestAViewerThatComesStraightBackHasItsPlace(t *testing.T) {
 	} else if s.Picture == chunk.Small {
 		seen = fmt.Errorf("20 s after it came back, it shows %+v", s)
 	}
-	knownbug.Open(t, "While others wait, a page that is reloaded, or that replays a marker and returns to live, loses its place in the full picture.", seen)
+	knownbug.Open(t, "While others wait, a page that is reloaded loses its place in the full picture.", seen)
 }
 
 // A joiner may be the keeper without which each new second has to wait too.
