@@ -74,14 +74,18 @@ It takes over after 1.5 s, and feeds the crowd through them. So `takeovers >= 1`
 `umbra-lab sim --upload` counts what the uplinks carry, and puts the rest of each line down to a cause once a second. It reads only the nodes' public status, so that it survives changes to the tree.
 The price is that free slots which are held back are not told from those on offer, and margins are not told from remainders.
 
-In `wifi-crowd-small` the lines have 27,100 Mbps:
+| Use, % | `crowd-small`, 130 to 150 s: 15,240 Mbps | `wifi-crowd-small`, 30 to 160 s: 27,100 Mbps |
+| --- | --- | --- |
+| Idle on phones | 25.1 | 66.4 |
+| Idle on shared lines, without UDP, or behind symmetric NATs | 9.6 | 4.0 |
+| Idle for other causes | 7.0 | 3.4 |
+| Free slots | 4.0 | 2.5 |
+| The small picture | 13.3 | 6.2 |
+| The full picture's headers, messages and repeats | 4.6 | 2.3 |
+| **The full picture, watched** | **36.5** | **15.2** |
 
-| Use | % |
-| --- | --- |
-| Idle on phones | 66.4 |
-| Idle on shared lines, without UDP, or behind symmetric NATs | 4.0 |
-| Idle for other causes | 3.4 |
-| Free slots | 2.5 |
-| The small picture | 6.2 |
-| The full picture's headers, messages and repeats | 2.3 |
-| **The full picture, watched** | **15.2** |
+A trial that read the nodes' inner state gave the same figures for `crowd-small`, to within 0.1 of a point.
+
+## The runs are as before
+
+The builds from before and after these changes played 186 seeds alike: 60 of each family of random schedules, and two each of `smoke`, `operator-player` and `browsers`.
