@@ -20,6 +20,43 @@ func TestAnEndIsConfirmedOnlyOnceTheOtherOriginHasIt(t *testing.T) {
 	backup.control("reopen", "", http.StatusNoContent)
 }
 
+func TestAKeeperDoesNotConfirmAnEndForTheOtherOrigin(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	startKeepers(t, first, 3)
+	first.waitForThreeKeepers()
+	backup.kill()
+	first.refuses("end", "", http.StatusInsufficientStorage, "at the other origin, which has not confirmed it")
+	if first.waitState("ended"); first.warns("end-only-here") {
+		t.Error("it says that no other computer has the end")
+	}
+}
+
+func TestAViewerThatHearsNobodyDoubtsTheEnd(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	feed(t, origin, 'a')
+	viewer := startViewer(t, origin.Link)
+	viewer.waitState("live")
+	origin.control("end", "", http.StatusNoContent)
+	viewer.waitState("ended")
+	eventually(t, "the viewer to be sure", func() bool { return !viewer.doubtsEnd() })
+	origin.kill()
+	eventually(t, "the viewer to doubt the end", viewer.doubtsEnd)
+	openPage(t, viewer.HTTP).waitText("curtain-detail", "not sure")
+}
+
+func (n *node) doubtsEnd() bool {
+	var s struct {
+		Programme struct {
+			EndUnsure bool `json:"end_unsure"`
+		}
+	}
+	n.getJSON("/status", &s)
+	return s.Programme.EndUnsure
+}
+
 func TestAnEndIsConfirmedOnceOneKeeperHasIt(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--listen", ownPort(t))
@@ -42,15 +79,7 @@ func TestViewersAreToldThatAnEndIsUnsureWhileTheOtherOriginIsSilent(t *testing.T
 	feed(t, first, 'a')
 	viewer := startViewer(t, first.Link)
 	viewer.waitState("live")
-	unsure := func() bool {
-		var s struct {
-			Programme struct {
-				EndUnsure bool `json:"end_unsure"`
-			}
-		}
-		viewer.getJSON("/status", &s)
-		return s.Programme.EndUnsure
-	}
+	unsure := viewer.doubtsEnd
 	first.control("end", "", http.StatusNoContent)
 	viewer.waitState("ended")
 	backup.kill()

@@ -37,7 +37,7 @@ func TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks(t *testing.T) {
 		publishClock(t, first.RTMPURL)
 		epoch = first.awaitRunAbove(epoch, 3)
 	}
-	first.control("end", "", 204)
+	first.control("end", "", 507) // it is in effect, but the backup has not confirmed it
 	eventually(t, "the end to be in the log", func() bool { return first.hasDecided("missed-end") })
 	out, err := umbra(t, "archive", "export", first.Link, "--out", filepath.Join(t.TempDir(), "show.mp4")).CombinedOutput()
 	if err != nil {

@@ -43,10 +43,11 @@ type Origin struct {
 	signer            chunk.Signer
 	verifier          chunk.Verifier
 	run               uint64
-	watching          uint32            // people, as of the last round
-	signed            uint64            // the newest chunk
-	named             []netip.AddrPort  // the keepers that bulletins name at present
-	pair              func() *wire.Pair // set by a Broadcaster
+	watching          uint32                      // people, as of the last round
+	signed            uint64                      // the newest chunk
+	named             []netip.AddrPort            // the keepers that bulletins name at present
+	pair              func() *wire.Pair           // set by a Broadcaster
+	endUnsure         func(now unit.Instant) bool // likewise
 	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
 	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -260,7 +261,7 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
 		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.admitter.Hold.On(),
-		Surplus: o.gate.Surplus, Enough: o.gate.Enough,
+		Surplus: o.gate.Surplus, Enough: o.gate.Enough, EndUnsure: o.stream.Ended() && o.endUnsure != nil && o.endUnsure(now),
 	}
 }
 

@@ -34,6 +34,8 @@ type Lead struct {
 	Reached bool
 	// Pair returns what the next bulletin says of the two origins.
 	Pair func() *wire.Pair
+	// EndUnsure reports whether the other origin may have the show on air, though it has ended here.
+	EndUnsure func(now unit.Instant) bool
 	// Shown takes the verified header of the newest slice that an asker has.
 	Shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -41,7 +43,7 @@ type Lead struct {
 // Act makes the node the root.
 func (r *Roles) Act(now unit.Instant, cfg OriginConfig, env Env, lead Lead) *Origin {
 	o := newOrigin(now, cfg, env, &r.relay, lead.Run, lead.Plan)
-	o.reached, o.pair, o.shown = lead.Reached, lead.Pair, lead.Shown
+	o.reached, o.pair, o.shown, o.endUnsure = lead.Reached, lead.Pair, lead.Shown, lead.EndUnsure
 	return o
 }
 

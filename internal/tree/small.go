@@ -38,7 +38,7 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	cfg.Key = ed25519.NewKeyFromSeed(seed[:])
 	root := newRoot(now, cfg, env, new(relay), signer)
 	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
-	root.run, root.stream, root.pair = o.run, mirrored{mirror, root, o}, o.pairForSmall
+	root.run, root.stream, root.pair, root.endUnsure = o.run, mirrored{mirror, root, o}, o.pairForSmall, o.endUnsure
 	root.pairWith(o.relay)
 	o.counterpartCensus, root.counterpartCensus = &root.census, &o.census
 	limits := local.OriginLimits

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -49,10 +50,23 @@ type Status struct {
 	Unanswered time.Duration
 	Outdated   bool             // the origin speaks another version of the protocol
 	Notes      []byte           // the operator's, as a viewer last got them; not to be changed
+	EndUnsure  bool             // the state is Ended, but the show may be on air
 	Keepers    []netip.AddrPort // those that a bulletin last named
 	Indoors    IndoorsStatus
 	Origin     OriginStatus
 	Counters   Counters
+}
+
+// Programme returns the operator's notes, which are a JSON object or empty, with "end_unsure" added if that holds.
+func Programme(notes []byte, endUnsure bool) []byte {
+	if !endUnsure {
+		return notes
+	}
+	const doubt = `"end_unsure":true}`
+	if open, found := bytes.CutSuffix(notes, []byte("}")); found && len(open) > 1 {
+		return slices.Concat(open, []byte(","+doubt))
+	}
+	return []byte("{" + doubt)
 }
 
 // ChildStatus describes one child.

@@ -1,7 +1,6 @@
 package tree_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -90,7 +89,7 @@ func TestViewersCarryAnEndAndAReopeningBetweenOriginsThatAreParted(t *testing.T)
 	}
 }
 
-func TestAnOriginThatIsCutOffKnowsOfAReopeningAtTheOther(t *testing.T) {
+func TestViewersOfAnOriginThatMayHaveMissedAReopeningDoubtTheEnd(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)
 	viewer := w.watch(1)[0]
@@ -99,14 +98,12 @@ func TestAnOriginThatIsCutOffKnowsOfAReopeningAtTheOther(t *testing.T) {
 	w.isolate(w.backup.machine)
 	w.backup.node.SetEnded(w.now, false)
 	w.run(5 * time.Second)
-	var seen error
-	if state := viewer.Status(w.now).State; state == playout.Ended {
-		seen = fmt.Errorf("its viewer says %v", state)
+	if s := viewer.Status(w.now); s.State == playout.Ended && !s.EndUnsure {
+		t.Error("its viewer says that the show has ended, with no doubt")
 	}
-	knownbug.Open(t, "An origin that ended the show, and was cut off when it was reopened at the other, says \"ended\" to its viewers until it hears of that.", seen)
 }
 
-func TestViewersHearOfAReopeningAsSoonAsTheyReachItsOrigin(t *testing.T) {
+func TestViewersWhoseOriginStoppedDoubtTheEndUntilTheyFindTheOther(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)
 	viewers := w.watch(3)
@@ -118,13 +115,11 @@ func TestViewersHearOfAReopeningAsSoonAsTheyReachItsOrigin(t *testing.T) {
 	w.run(5 * time.Second)
 	w.parted = nil
 	w.run(500 * time.Millisecond)
-	var seen error
-	if slices.ContainsFunc(viewers, func(v *machine) bool { return v.Status(w.now).State == playout.Ended }) {
-		seen = errors.New("25 round trips after the backup's line is back, a viewer says ended")
+	if slices.ContainsFunc(viewers, func(v *machine) bool { s := v.Status(w.now); return s.State == playout.Ended && !s.EndUnsure }) {
+		t.Error("a viewer that hears no origin says that the show has ended, with no doubt")
 	}
 	w.run(4500 * time.Millisecond)
 	w.expect("5 s after the backup's line is back", playout.Live, viewers)
-	knownbug.Open(t, "If an origin stops before it has heard of a reopening, its viewers go on saying \"ended\" until the other has taken over and they have found it.", seen)
 }
 
 // backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.
@@ -175,24 +170,50 @@ func TestAReopeningOutlastsAnOriginThatCouldTellNobody(t *testing.T) {
 	knownbug.Open(t, "An end or a reopening is lost if its origin fails for good before it has reached the other origin, a keeper or a viewer.", seen)
 }
 
-func TestAReopeningOutlastsViewersOfAnOriginThatMissedItAndLostItsDisk(t *testing.T) {
+func TestAnEndThatBothOriginsHaveIsSureFromTheStart(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t)
-	w.watch(3)
+	viewers := w.watch(3)
 	w.first.node.SetEnded(w.now, true)
-	w.run(time.Second)
-	w.isolate(w.backup.machine)
-	w.backup.node.SetEnded(w.now, false)
-	w.backup.Node = nil
-	w.run(3 * time.Second)
-	w.first.decisions, w.first.reserved = decision.Set{}, 0
-	w.start(w.first)
-	w.run(5 * time.Second)
-	w.first.node.Learn(w.now, w.backup.decisions.All()...) // from the keepers
-	w.run(5 * time.Second)
-	var seen error
-	if ended, _ := w.first.decisions.Ended(); ended {
-		seen = fmt.Errorf("the origin has %v", w.first.decisions.All())
+	for range 200 {
+		w.run(100 * time.Millisecond)
+		if slices.ContainsFunc(viewers, func(v *machine) bool { return v.Status(w.now).EndUnsure }) {
+			t.Fatal("a viewer doubts it")
+		}
 	}
-	knownbug.Open(t, "If an origin misses a reopening and then loses its disk, while the other is gone, its viewers make it end the show again.", seen)
+	w.expect("after the end", playout.Ended, viewers)
+	w.isolate(viewers[0])
+	w.run(4 * time.Second)
+	if !viewers[0].Status(w.now).EndUnsure {
+		t.Error("a viewer whose line is down is still sure")
+	}
+}
+
+// The keepers tell the origin of the reopening, before or after its viewers have shown it an end.
+func TestAnOriginThatLostItsDiskTellsAnEndThatWasTakenBackFromALaterOne(t *testing.T) {
+	t.Parallel()
+	for _, keepersAfter := range []time.Duration{0, 5 * time.Second} {
+		for _, endsAgain := range []bool{false, true} {
+			w := newTwins(t)
+			w.watch(3)
+			w.first.node.SetEnded(w.now, true)
+			w.run(2 * time.Second)
+			w.isolate(w.backup.machine)
+			w.backup.node.SetEnded(w.now, false)
+			w.backup.Node = nil
+			w.run(time.Second)
+			if endsAgain {
+				w.first.node.SetEnded(w.now, true)
+			}
+			w.run(3 * time.Second)
+			w.first.decisions, w.first.reserved = decision.Set{}, 0
+			w.start(w.first)
+			w.run(keepersAfter)
+			w.first.node.Learn(w.now, w.backup.decisions.All()...)
+			w.run(10 * time.Second)
+			if ended, _ := w.first.decisions.Ended(); ended != endsAgain {
+				t.Errorf("with keepers after %v and a later end %v, the origin has %v", keepersAfter, endsAgain, w.first.decisions.All())
+			}
+		}
+	}
 }

@@ -188,7 +188,7 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(now), &v.player
 	s.State, s.Lag = p.StateAt(now)
-	s.Place = v.up.State()
+	s.Place, s.EndUnsure = v.up.State(), p.EndUnsure(now)
 	s.OriginNow, s.Played, s.Audience = v.up.Clock().Now(now), p.Played, v.up.Watching()
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
 	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()

@@ -29,18 +29,18 @@ var unacknowledged = health.Warning{
 	Advice: "Leave this origin running, and start a keeper or the other origin.",
 }
 
-// checkAcknowledged warns for as long as the last end or reopening is on this computer alone.
+var errOtherUntold = fmt.Errorf("the change is in effect here, but %w at the other origin, which has not confirmed it. "+
+	"If that one is running, its viewers may go on as before: press the same button there", httpapi.ErrNotSaved)
+
+// checkAcknowledged returns an error unless every origin has the last end or reopening. It also warns for as long as that is on this computer alone.
 func (d *Director) checkAcknowledged(ctx context.Context) error {
 	end := d.Decisions().Get(decision.End)
-	acknowledged := d.awaitAcknowledgement(ctx)
-	if !acknowledged || end == d.Decisions().Get(decision.End) { // a later one has a check of its own
-		d.onlyHere.Store(!acknowledged)
-		d.cfg.Health.RaiseIf(!acknowledged, unacknowledged)
+	err := d.awaitAcknowledgement(ctx)
+	if onlyHere := err == errUnacknowledged; onlyHere || end == d.Decisions().Get(decision.End) { // a later one has a check of its own
+		d.onlyHere.Store(onlyHere)
+		d.cfg.Health.RaiseIf(onlyHere, unacknowledged)
 	}
-	if !acknowledged {
-		return errUnacknowledged
-	}
-	return nil
+	return err
 }
 
 // keepChecking ends that warning when it can.
@@ -52,28 +52,32 @@ func (d *Director) keepChecking(ctx context.Context) {
 	}
 }
 
-// awaitAcknowledgement reports whether the other origin or a keeper has the last end or reopening, or the broadcast has neither.
-func (d *Director) awaitAcknowledgement(ctx context.Context) bool {
+// awaitAcknowledgement returns nil once the other origin has the last end or reopening. With no other origin, one keeper is enough, if the broadcast has any.
+func (d *Director) awaitAcknowledgement(ctx context.Context) error {
 	set, archive := d.Decisions(), d.parts.Archive
-	if set.Get(backupKey).Value == "" && !archive.KnowsKeepers() {
-		return true
+	if set.Get(decision.Backup).Value == "" && !archive.KnowsKeepers() {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, acknowledgeWithin)
 	defer cancel()
 	var byKeeper atomic.Bool
 	go func() { byKeeper.Store(archive.AwaitKeeper(ctx, catalogue.SettingOf(set.Get(decision.End)))) }()
 	for {
-		var byOther, otherMay bool
+		var byOther, otherMay, hasOther bool
 		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
-			byOther, otherMay = !node.EndUntold(), node.Untold(now)
+			byOther, otherMay, hasOther = !node.EndUntold(), node.Untold(now), node.ExpectsPartner()
 		})
 		switch {
 		case byOther:
-			return true
-		case ctx.Err() == nil && (otherMay || archive.KnowsKeepers()) && !byKeeper.Load():
+			return nil
+		case ctx.Err() == nil && (otherMay || archive.KnowsKeepers() && !byKeeper.Load()):
 			wait.For(ctx, 10*time.Millisecond)
+		case !byKeeper.Load():
+			return errUnacknowledged
+		case hasOther:
+			return errOtherUntold
 		default:
-			return byKeeper.Load()
+			return nil
 		}
 	}
 }

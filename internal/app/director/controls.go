@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/app/httpapi"
+	"umbra/internal/tree/decision"
 )
 
 var (
@@ -33,7 +34,7 @@ func (d *Director) Route(web *httpapi.Server) {
 // Directing returns what a console needs to use the controls. Call it before reading the decisions that the same status shows, so that those are no older than its version.
 func (d *Director) Directing() *httpapi.Directing {
 	set := d.Decisions()
-	hadBackup := set.Get(backupKey).Value != ""
+	hadBackup := set.Get(decision.Backup).Value != ""
 	return &httpapi.Directing{
 		Version: d.versions.show(set), ClockMS: time.Now().UnixMilli(), Earlier: earlierMarkers(set),
 		HadBackup: hadBackup, EndUnconfirmed: hadBackup && d.endUntold.Load(),

@@ -66,11 +66,10 @@ type Director struct {
 	log      LogExchange
 	cuts     cutFollower
 
-	onlyHere    atomic.Bool // no other computer has acknowledged the last end or reopening
-	endUntold   atomic.Bool
-	otherSilent atomic.Bool // the broadcast has had another origin, which does not answer
-	programme   atomic.Pointer[encodedNotes]
-	nowMS       atomic.Int64 // on the broadcast's clock, to within a second
+	onlyHere  atomic.Bool // no other computer has acknowledged the last end or reopening
+	endUntold atomic.Bool
+	programme atomic.Pointer[encodedNotes]
+	nowMS     atomic.Int64 // on the broadcast's clock, to within a second
 }
 
 func newDirector(cfg Config, set decision.Set) *Director {
@@ -170,7 +169,6 @@ func (d *Director) apply() {
 	defer d.applying.Unlock()
 	s := d.parts.Peer.Status()
 	d.nowMS.Store(int64(s.OriginNow) / int64(time.Second) * 1000)
-	d.otherSilent.Store(d.Decisions().Get(backupKey).Value != "" && !otherIsPresent(s))
 	reopenedAt := d.parts.Follow(s)
 	log, open := d.parts.Archive.DecisionLog()
 	if open {

@@ -22,7 +22,7 @@ const (
 	maxTitle, maxAnnouncement, maxMarkerName = 100, 200, 60 // characters
 	maxMarkers                               = 16
 	usualAnnouncement, longestAnnouncement   = 30 * time.Second, time.Hour
-	// programmeRoom leaves 200 bytes of the notes for the name of whichever telescope is on air, and for EndUnsure.
+	// programmeRoom leaves 200 bytes of the notes for the name of whichever telescope is on air.
 	programmeRoom = slicer.MaxNotes - 200
 	// The start of 1970 stands for no time, and the archive's nanoseconds run out in 2262.
 	firstYear, lastYear = 1971, 2261
@@ -35,8 +35,6 @@ type programme struct {
 	Telescope    string       `json:"telescope,omitempty"`
 	Announcement announcement `json:"announcement,omitzero"`
 	Markers      []marker     `json:"markers,omitempty"` // in the order of their times
-	// EndUnsure says that the show has ended here, and that the other origin does not answer. It may have been reopened there.
-	EndUnsure bool `json:"end_unsure,omitempty"`
 }
 
 type announcement struct {
@@ -62,21 +60,19 @@ type encodedNotes struct {
 	of        *decision.Set
 	telescope string
 	nowMS     int64
-	unsure    bool
 	text      []byte
 }
 
 // Notes returns the stream's notes while a telescope is on air.
 func (d *Director) Notes(telescope string) []byte {
-	set, nowMS, unsure := d.set.Load(), d.nowMS.Load(), d.otherSilent.Load()
-	if e := d.programme.Load(); e != nil && e.of == set && e.telescope == telescope && e.nowMS == nowMS && e.unsure == unsure {
+	set, nowMS := d.set.Load(), d.nowMS.Load()
+	if e := d.programme.Load(); e != nil && e.of == set && e.telescope == telescope && e.nowMS == nowMS {
 		return e.text
 	}
 	p := programmeOf(*set, nowMS).fitted()
-	ended, _ := set.Ended()
-	p.Telescope, p.EndUnsure = telescope, ended && unsure
+	p.Telescope = telescope
 	text := withVersions(p.notes(), *set)
-	d.programme.Store(&encodedNotes{set, telescope, nowMS, unsure, text})
+	d.programme.Store(&encodedNotes{set, telescope, nowMS, text})
 	return text
 }
 

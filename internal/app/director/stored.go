@@ -16,9 +16,6 @@ import (
 
 const programmeFile = "programme.json"
 
-// backupKey has a value once a backup has run.
-const backupKey decision.Key = "backup"
-
 // stored is programmeFile.
 type stored struct {
 	Flags                         // as they were last given
@@ -54,7 +51,7 @@ func Open(cfg Config) (*Director, error) {
 		set = set.Merge(set.NextEnd(cfg.EndedAt, cfg.Ended))
 	}
 	if cfg.Flags.Backup {
-		set = set.Merge(decision.Decision{Key: backupKey, Value: "has run", Basis: decision.Decided, At: 1})
+		set = set.Merge(decision.Decision{Key: decision.Backup, Value: "has run", Basis: decision.Decided, At: 1})
 	}
 	d := newDirector(cfg, set)
 	if cfg.LostDisk && last.Rate == 0 {

@@ -214,8 +214,8 @@ func StatusOf(p peer.Status) Status {
 	if p.Showing.State != "" { // an origin has no screen
 		s.Showing = showingOf(p.Showing)
 	}
-	if json.Valid(p.Notes) {
-		s.Programme = p.Notes
+	if notes := tree.Programme(p.Notes, p.EndUnsure); json.Valid(notes) {
+		s.Programme = notes
 	}
 	if p.Addr.IsValid() {
 		s.Addr = p.Addr.String()

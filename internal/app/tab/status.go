@@ -42,7 +42,7 @@ func (n *node) postStatus(now unit.Instant) {
 		"player":  object{"chunks": shown.Chunks, "skips": shown.Skips, "chunk_interval_s": shown.Interval.Seconds()},
 		"showing": showingOf(n.line.explain(n.viewer.Showing(now))),
 		"memory":  object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
-		"notes":   string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
+		"notes":   string(tree.Programme(s.Notes, s.EndUnsure)), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
 	if in := s.Indoors; in != (tree.IndoorsStatus{}) {
 		status["indoors"] = object{"screens": in.Screens, "fed": in.Fed, "feeds": in.Children, "unreached": in.Unreached, "crowded": in.Crowded, "no_relay": in.NoRelay}

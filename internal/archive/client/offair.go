@@ -22,7 +22,7 @@ func withoutOffAir(items []catalogue.Item, log decision.Set) (_ []catalogue.Item
 		return items, doubts
 	}
 	chunks, reports := chunksAmong(items), log.ReportsOf(decided)
-	ends := knownEnds{log, decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
+	ends := knownEnds{log, decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports, log), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
 	var before chain.Place
 	items = slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
@@ -73,7 +73,7 @@ func (e *knownEnds) judge(at chain.Place, length time.Duration) (verdict offair.
 		verdict = max(verdict, e.judgeByReport(at, length, r))
 	}
 	for _, off := range e.decided {
-		verdict = max(verdict, judgeUnaware(at, 0, off, e.clocks), e.judgeSent(at, off), e.judgeByGuessedLength(at, length, off))
+		verdict = max(verdict, e.judgeUnaware(at, 0, off), e.judgeSent(at, off), e.judgeByGuessedLength(at, length, off))
 	}
 	for _, off := range e.byClock[at.Run] {
 		if at.Unseen && !wasJudged(at, off) && !e.hangsOnLength(at, length, off) {
@@ -94,7 +94,7 @@ func (e *knownEnds) judgeByReport(at chain.Place, length time.Duration, r offair
 	}
 	switch loose := r.IsUntold() || r.Assumed; {
 	case loose && chunk.SameOrigin(at.Seq, r.Last): // an origin that is told of the end drops the chunk in which it falls
-		return judgeUnaware(at, length, r.End, e.clocks)
+		return e.judgeUnaware(at, length, r.End)
 	case !loose && named && e.stopped[r] && at.Time < r.From:
 		return r.Judge(offair.At(at.Time, spanOf(at, length)))
 	case !loose && named:
@@ -151,9 +151,9 @@ func spanOf(at chain.Place, length time.Duration) time.Duration {
 }
 
 // judgeUnaware judges a chunk's start, and the given span after it, by a stretch that its origin had not heard of. It does so only if both have sure dates.
-func judgeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks chain.Clocks) offair.Verdict {
-	made, compared := dateOn(off.Clock, at, clocks)
-	if !compared || off.LengthUnknown() || !unknownTo(at, off) {
+func (e *knownEnds) judgeUnaware(at chain.Place, span time.Duration, off offair.Stretch) offair.Verdict {
+	made, compared := dateOn(off.Clock, at, e.clocks)
+	if !compared || off.LengthUnknown() || !mayBeUnknownTo(at, off, e.log) {
 		return offair.OnAir
 	}
 	return off.Judge(offair.At(made, span+time.Nanosecond))
@@ -162,6 +162,14 @@ func judgeUnaware(at chain.Place, span time.Duration, off offair.Stretch, clocks
 // unknownTo reports whether a chunk's record shows that its origin had not heard of a stretch.
 func unknownTo(at chain.Place, off offair.Stretch) bool {
 	return at.Link != "" && chain.RecordOf(at.Link).KnownEnd < off.Version()
+}
+
+// mayBeUnknownTo is unknownTo, or the record proves nothing. An origin that missed an end can be told to reopen the broadcast all the same.
+// If it then takes over, it signs seconds from before that reopening, with a record which is later than the end that it never had.
+func mayBeUnknownTo(at chain.Place, off offair.Stretch, log decision.Set) bool {
+	known := chain.RecordOf(at.Link).KnownEnd
+	reopenedUnaware := log.ReopenedBy(off) == 0 && !off.LengthUnknown() && known >= off.To
+	return unknownTo(at, off) || reopenedUnaware && at.Time < known && !at.SentLate()
 }
 
 // stretchesByClock gives each stretch to the clock that it names, and to the last that had dated a chunk by its start.

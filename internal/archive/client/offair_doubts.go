@@ -9,6 +9,7 @@ import (
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
+	"umbra/internal/tree/decision"
 )
 
 // Doubts are the chunks of which nobody can know whether they were on air. Their origin had not heard of an end, and their clock was
@@ -39,6 +40,7 @@ func (d Doubts) Caveat(filter catalogue.Filter) string {
 // A looseEnd is a stretch that may have no sure place among one origin's chunks.
 type looseEnd struct {
 	offair.Stretch
+	log     decision.Set
 	origin  uint64          // a number like that origin's
 	reports []offair.Report // of this stretch, about that origin
 	before  uint64          // its chunks with lower numbers are from before the end
@@ -47,9 +49,9 @@ type looseEnd struct {
 }
 
 // looseEnds returns one for each origin that was not told of a stretch, or has only assumed where that lies.
-func looseEnds(chunks []catalogue.Item, reports []offair.Report) (ends []looseEnd) {
+func looseEnds(chunks []catalogue.Item, reports []offair.Report, log decision.Set) (ends []looseEnd) {
 	for _, r := range reports {
-		e := looseEnd{Stretch: r.End, origin: r.Last}
+		e := looseEnd{Stretch: r.End, log: log, origin: r.Last}
 		isKnown := slices.ContainsFunc(ends, func(known looseEnd) bool { return known.concerns(r) })
 		if isKnown || !r.IsUntold() && !r.Assumed {
 			continue
@@ -77,7 +79,7 @@ func (e *looseEnd) concerns(r offair.Report) bool {
 // judge goes by a chunk's date, unless something surer is known of it.
 func (e *looseEnd) judge(at chain.Place, length time.Duration, clocks chain.Clocks) offair.Verdict {
 	_, compared := clocks.Ahead(at, e.Clock)
-	if compared || !chunk.SameOrigin(at.Seq, e.origin) || !unknownTo(at, e.Stretch) || e.comesAfter(at, clocks) {
+	if compared || !chunk.SameOrigin(at.Seq, e.origin) || !mayBeUnknownTo(at, e.Stretch, e.log) || e.comesAfter(at, clocks) {
 		return offair.OnAir
 	}
 	dated := e.Stretch

@@ -21,7 +21,7 @@ func (e *knownEnds) hangsOnLength(at chain.Place, length time.Duration, off offa
 		return at.SentLate() && at.Time < max(off.From, off.To) || at.Unseen && off.Touches(at.Time, time.Second) && !wasJudged(at, off)
 	}
 	since := offair.Stretch{From: off.From, To: unit.Never, Clock: off.EndClock}.WithVersion(off.Version())
-	madeSince := func(span time.Duration) bool { return judgeUnaware(at, span, since, e.clocks) == offair.OffAir }
+	madeSince := func(span time.Duration) bool { return e.judgeUnaware(at, span, since) == offair.OffAir }
 	return madeSince(0) || slices.ContainsFunc(e.reports, func(r offair.Report) bool {
 		return r.End == off && (namesSinceEnd(r, at) || chunk.SameOrigin(at.Seq, r.Last) && madeSince(length))
 	})

@@ -358,3 +358,22 @@ func listOffAir(t *testing.T, archive signedEntries, decided decision.Set, filte
 	}
 	return got, err
 }
+
+// The first origin ends the show and dies. The backup has not heard of that, is told to reopen, and takes over with seconds that it had kept.
+func TestListsLeaveOutWhatAnOriginSignedFromABreakThatItReopenedUnaware(t *testing.T) {
+	ended := decision.Set{}.WithEndOn(9, showSecond(21), true)
+	ended = ended.WithMissed(showSecond(21), ended.OffAir()[0], ended.OffAir()[0], chunk.Number(2, 0))
+	met := ended.Merge(decision.Set{}.WithEndOn(8, showSecond(23), false).All()...).KeepingEndOf(ended, showSecond(25))
+	for name, meetings := range map[string][]chain.Meeting{"that never met": nil, "that have met": {{Run: 9}}} {
+		var watched signedEntries
+		for second := uint64(21); second <= 24; second++ {
+			e := chunkDeposit(8, chunk.Number(2, uint32(second)), second)
+			e.Files[0].Facts = catalogue.ChunkFacts{Link: chain.Record{Met: meetings, KnownEnd: showSecond(23)}.Link()}
+			watched = append(watched, e)
+		}
+		got, err := listOffAir(t, watched, met, catalogue.Filter{From: int64(showSecond(20))})
+		if want := []uint64{chunk.Number(2, 23), chunk.Number(2, 24)}; err != nil || !slices.Equal(got, want) {
+			t.Errorf("with clocks %s, it lists %v (%v), want %v", name, got, err, want)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type Bulletin struct {
 	Full     ReachClasses     // of those, the ones that have little more than their reserve
 	Scarce   ReachClasses     // other viewers leave the relays that these can reach
 	Late     bool             // a viewer is falling behind while room is short, so no joiner starts to play unless it brings room
+	// EndUnsure says that the other origin has not confirmed the end, or does not answer. The show may be on air there.
+	EndUnsure bool
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -35,7 +37,7 @@ func (m *Bulletin) fields(c *coder) {
 	u32(c, &m.Audience)
 	u32(c, &m.Room)
 	u8(c, &m.Tight)
-	c.flag(&m.Ended)
+	m.codeEnd(c)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u32(c, &m.Watching)
 	u8(c, &m.Short)
@@ -44,6 +46,21 @@ func (m *Bulletin) fields(c *coder) {
 	c.flag(&m.Late)
 	u8(c, &m.Surplus)
 	u8(c, &m.Enough)
+}
+
+// codeEnd codes Ended and EndUnsure in one byte.
+func (m *Bulletin) codeEnd(c *coder) {
+	const ended, unsure = 1, 2
+	var end uint8
+	if m.Ended {
+		end = ended
+	}
+	if m.EndUnsure {
+		end |= unsure
+	}
+	if u8(c, &end); c.mode == reading {
+		m.Ended, m.EndUnsure = end&ended != 0, end&unsure != 0
+	}
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

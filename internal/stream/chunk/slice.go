@@ -74,6 +74,21 @@ type SliceHeader struct {
 	Index uint16       // slices since the chunk's first; zero between chunks
 	Time  unit.Instant // when it was signed, on the origin's clock
 	Rate  unit.Rate    // the stream's declared rate
+	// EndedFor is for how many whole seconds, at least, the end that an Ended slice tells of has stood.
+	EndedFor uint16
+}
+
+// namesEnd is the bit which says that EndedFor travels in the place of an Index of zero. No chunk has that many slices.
+const namesEnd = 1 << 15
+
+// NameEnd has an Ended slice name the version of its end, as closely as EndedFor can.
+func (h *SliceHeader) NameEnd(version unit.Instant) {
+	h.EndedFor = uint16(min(max(h.Time.Sub(version)/time.Second, 0), namesEnd-1))
+}
+
+// EndedBy returns the latest version that the end of an Ended slice can have. Any reopening with a later one has taken that end back.
+func (h *SliceHeader) EndedBy() unit.Instant {
+	return h.Time.Add(-time.Duration(h.EndedFor) * time.Second)
 }
 
 // Slice is a verified part of a chunk. It is immutable and may be shared.
@@ -140,7 +155,11 @@ func (h *SliceHeader) appendTo(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Pos))
 	b = binary.BigEndian.AppendUint64(b, h.Run)
 	b = binary.BigEndian.AppendUint64(b, h.Seq)
-	b = binary.BigEndian.AppendUint16(b, h.Index)
+	index := h.Index
+	if h.Marks&Ended != 0 && index == 0 {
+		index = namesEnd | h.EndedFor
+	}
+	b = binary.BigEndian.AppendUint16(b, index)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	return binary.BigEndian.AppendUint16(b, uint16((h.Rate+rateStep-1)/rateStep))
 }
@@ -154,7 +173,7 @@ func ClaimedPos(start []byte) Pos {
 }
 
 func parseHeader(b []byte) SliceHeader {
-	return SliceHeader{
+	h := SliceHeader{
 		Marks: Marks(b[0]),
 		Pos:   Pos(binary.BigEndian.Uint64(b[1:])),
 		Run:   binary.BigEndian.Uint64(b[9:]),
@@ -163,4 +182,8 @@ func parseHeader(b []byte) SliceHeader {
 		Time:  unit.Instant(binary.BigEndian.Uint64(b[27:])),
 		Rate:  unit.Rate(binary.BigEndian.Uint16(b[35:])) * rateStep,
 	}
+	if h.Marks&Ended != 0 && h.Index&namesEnd != 0 {
+		h.EndedFor, h.Index = h.Index&^namesEnd, 0
+	}
+	return h
 }

@@ -100,3 +100,29 @@ func TestAJoinerDoesNotStartOnARunThatStoppedBeforeItToldTheTime(t *testing.T) {
 		t.Errorf("it shows %v", v.output)
 	}
 }
+
+func TestAnEndIsSureOnlyWhileWordOfItIsFresh(t *testing.T) {
+	o := origin{1, 10, 0}
+	for name, c := range map[string]struct {
+		tell               func(*viewer)
+		sureAt, doubtfulAt float64
+	}{
+		"by the stream": {func(v *viewer) { v.get(o.tick(1, chunk.Ended)).Announce(1, o.clock(v.at), true) }, 3, 5},
+		"by an answer":  {func(v *viewer) { v.Announce(1, o.clock(v.at), true) }, 12, 15},
+	} {
+		v := newViewer(0).ask(o)
+		c.tell(v.until(1.1))
+		if v.until(c.sureAt).State() != Ended || v.EndUnsure(v.now()) {
+			t.Errorf("told %s, it is not sure at %v s: %v", name, c.sureAt, v.output)
+		}
+		if v.until(c.doubtfulAt).State() != Ended || !v.EndUnsure(v.now()) {
+			t.Errorf("told %s, it is still sure at %v s: %v", name, c.doubtfulAt, v.output)
+		}
+		if v.Announce(1, o.clock(v.at), true); v.EndUnsure(v.now()) {
+			t.Errorf("told %s, a new answer does not make it sure", name)
+		}
+		if v.DoubtEnd(true); !v.EndUnsure(v.now()) {
+			t.Errorf("told %s, it is surer than the origin", name)
+		}
+	}
+}

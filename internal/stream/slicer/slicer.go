@@ -4,6 +4,7 @@
 package slicer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -58,6 +59,8 @@ type Config struct {
 
 // Slicer turns source bytes into signed slices.
 type Slicer struct {
+	// EndVersion is the latest version that the end which stands can have, or zero if that is not known.
+	EndVersion unit.Instant
 	// Dropped counts chunks over the budget, Late those that were hidden because the
 	// source was late, and Jumps the times that Shown moved the numbers on.
 	Dropped, Late, Jumps int
@@ -334,6 +337,7 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 	}
 	if s.cfg.Ended {
 		h.Marks |= chunk.Ended
+		h.NameEnd(cmp.Or(s.EndVersion, now))
 	}
 	var slice *chunk.Slice
 	if c := s.shown(); c != nil {

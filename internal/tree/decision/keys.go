@@ -31,6 +31,8 @@ const (
 	EndShown Key = endKind + "/shown"
 	// EndHeard is dated by when an origin followed an End that was made at the other. What it signed until then proves nothing.
 	EndHeard Key = endKind + "/heard"
+	// Backup has a value once a backup origin has run.
+	Backup Key = "backup"
 	// Conflict lists the kinds of decision that the operator made differently at the two origins. It is dated by when they found that out.
 	Conflict Key = "conflict"
 )
@@ -96,6 +98,14 @@ func (s Set) EndVersion() unit.Instant {
 		}
 	}
 	return version
+}
+
+// EndedBy returns the latest version that the end which stands can have.
+func (s Set) EndedBy() unit.Instant {
+	if shown := s.Get(EndShown); shown.Value != "" {
+		return max(s.Get(End).At, shown.At)
+	}
+	return s.Get(End).At
 }
 
 // OffAir returns the stretches that are known, the latest first.

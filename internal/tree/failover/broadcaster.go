@@ -141,7 +141,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 
 // act makes the node the root of the tree.
 func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lead) {
-	lead.Run, lead.Pair, lead.Shown = b.clock.run, b.pair, b.shown
+	lead.Run, lead.Pair, lead.Shown, lead.EndUnsure = b.clock.run, b.pair, b.shown, b.endUnsure
 	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
 	if b.clock.run == 0 {
 		b.late.born = SignedClock{Run: b.origin.Run(), Birth: ClockBirth{now, b.cfg.Reserved}}
@@ -151,6 +151,7 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 	if b.origin.Slicer.Epoch() != 0 {
 		b.noteSigning()
 	}
+	b.origin.Slicer.EndVersion = b.cfg.Decisions.EndedBy()
 	b.origin.Slicer.Record, b.origin.Slicer.Counts = &b.record, b.cfg.Counter.Counts
 }
 
@@ -406,6 +407,7 @@ func (b *Broadcaster) Status(local unit.Instant) tree.Status {
 	if b.cfg.Ended && s.State == playout.SourceIdle { // no slice shows the end yet
 		s.State = playout.Ended
 	}
+	s.EndUnsure = s.State == playout.Ended && b.endUnsure(now)
 	s.Origin.DroppedChunks += b.Feed.dropped
 	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
 	if b.viewer != nil {

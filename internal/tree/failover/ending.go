@@ -24,6 +24,10 @@ type ending struct {
 	epoch uint32
 	// echo says that it is this origin's own, from its last run, and agreed with its decisions. It may then be as ignorant as they are.
 	echo bool
+	// shown equals at if the statement is a peer's slice.
+	shown unit.Instant
+	// endedBy is the latest version that the end in any peer's slice can have. concludedAt dates the last EndShown that was made of those.
+	endedBy, concludedAt unit.Instant
 
 	since uint32       // runs below this epoch have nothing to add
 	own   []uint32     // the epochs in which this node has signed
@@ -45,14 +49,20 @@ func (e *ending) agreed(now unit.Instant, m *wire.Beacon, ended bool) {
 // learnOfEnd takes the verified header of a peer's newest slice.
 func (b *Broadcaster) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
 	e, epoch := &b.ending, h.Pos.Epoch()
-	if e.untold || h.Time <= e.at || epoch < e.since || slices.Contains(e.own, epoch) || b.cfg.Decisions.Unheard(chunk.Number(epoch, 0)) {
+	if e.untold || epoch < e.since || slices.Contains(e.own, epoch) || b.cfg.Decisions.Unheard(chunk.Number(epoch, 0)) {
 		return
 	}
 	// A higher run began while this one acted, and so knows less of the show.
 	if b.origin != nil && (now >= e.until || b.duty() == wire.Acting && epoch > b.origin.Slicer.Epoch()) {
 		return
 	}
-	e.ended, e.at, e.epoch = h.Marks&chunk.Ended != 0, h.Time, epoch
+	if h.Marks&chunk.Ended != 0 {
+		e.endedBy = max(e.endedBy, h.EndedBy())
+	}
+	if h.Time <= e.at {
+		return
+	}
+	e.ended, e.at, e.epoch, e.shown = h.Marks&chunk.Ended != 0, h.Time, epoch, h.Time
 	if e.echo = epoch == chunk.EpochOf(b.cfg.Reserved) && e.ended == b.cfg.Ended; b.origin != nil {
 		b.adopt(e.correct(b.cfg.Decisions))
 	}
@@ -61,8 +71,17 @@ func (b *Broadcaster) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
 // correct returns the decisions with the latest statement, if that is later and says otherwise.
 // An origin that never heard of an end cannot have reopened the broadcast, whatever it has signed.
 func (e *ending) correct(set decision.Set) decision.Set {
-	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf || e.echo || set.Unheard(chunk.Number(e.epoch, 0)) {
+	ended, asOf := set.Ended()
+	// An origin that missed a reopening goes on signing the end before it, however late.
+	end := set.Get(decision.End)
+	outdated := e.ended && e.shown == e.at && end.Value == "" && end.At > e.endedBy
+	switch {
+	case outdated && ended && asOf == e.concludedAt:
+		return set.Merge(set.Next(e.at+1, decision.EndHeard, ""))
+	case outdated || ended == e.ended || e.at <= asOf || e.echo || set.Unheard(chunk.Number(e.epoch, 0)):
 		return set
+	case e.shown == e.at:
+		e.concludedAt = e.at
 	}
 	return set.Merge(decision.Decision{Key: decision.EndShown, Value: decision.EndValue(e.ended), Basis: decision.Decided, At: e.at})
 }
@@ -133,6 +152,17 @@ func (b *Broadcaster) EndUntold() bool {
 	return b.ending.untold || b.cfg.Decisions.Unheard(b.othersNumber())
 }
 
+// ExpectsPartner reports whether another origin may be running. An operator who gives a backup up takes its address out of the link.
+func (b *Broadcaster) ExpectsPartner() bool {
+	return b.partner.paired() || b.cfg.Decisions.Get(decision.Backup).Value != "" && len(b.cfg.Origins) > 1
+}
+
+// endUnsure reports whether the other origin may have the show on air: it is silent, or has had time to confirm the end and has not.
+func (b *Broadcaster) endUnsure(now unit.Instant) bool {
+	overdue := b.EndUntold() && now.Sub(b.Date(b.unconfirmed.endMadeAt)) > unheardAfter
+	return b.ExpectsPartner() && (overdue || !b.partner.present(now))
+}
+
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.
 func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
 	b.ending.until, b.ending.untold = 0, true
@@ -142,6 +172,7 @@ func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
 // followEnd has the node, which acts, end the broadcast or reopen it.
 func (b *Broadcaster) followEnd(now unit.Instant) {
 	s := b.origin.Slicer
+	s.EndVersion = b.cfg.Decisions.EndedBy()
 	switch {
 	case b.cfg.Ended == s.Ended():
 	case b.cfg.Ended:

@@ -96,4 +96,5 @@ func (u *Upstream) followBulletin() {
 	n.Position.Tight = nat.ServedBy(&self)&newest.Tight != 0
 	n.SetKeepers(newest.Keepers)
 	u.player.Announce(newest.Run, newest.Time, newest.Ended)
+	u.player.DoubtEnd(newest.EndUnsure)
 }
