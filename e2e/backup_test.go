@@ -246,7 +246,7 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	add("west", 1)
 	add("east", 0)
 
-	postBody(t, backup, "/control/end", "{}")
+	backup.control("end", "", http.StatusInsufficientStorage) // it is in effect, but the first origin has not confirmed it
 	viewer.waitState("ended")
 	eventually(t, "a warning that the other origin lacks the end", func() bool { return backup.warns("backup-not-told") })
 	first = first.restart()

@@ -111,7 +111,7 @@ func TestClicksOnAFrozenOriginDoNothingWhenItWakes(t *testing.T) {
 	other.click(contactButton)
 	other.waitText("markers", "Second contact")
 	other.enter("announce-text", "glasses ON")
-	other.waitText("announce-result", "Announced")
+	other.waitText("announce-result", "other origin does not answer")
 	backup.waitOnAir("ship")
 	want := backup.programme()
 	frozen.waitText("announce-result", "No answer")

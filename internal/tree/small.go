@@ -41,6 +41,7 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	root.run, root.stream, root.pair, root.endUnsure = o.run, mirrored{mirror, root, o}, o.pairForSmall, o.endUnsure
 	root.pairWith(o.relay)
 	o.counterpartCensus, root.counterpartCensus = &root.census, &o.census
+	o.census.ShareOutages(&root.census)
 	limits := local.OriginLimits
 	limits.MinSlots = 0
 	root.node.Limits = &limits

@@ -41,6 +41,7 @@ interface ReportPeople {
   small: number;
   behind: number;
   queued: number;
+  no_source?: number;
 }
 
 interface ReportSums {

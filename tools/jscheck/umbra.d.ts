@@ -75,6 +75,7 @@ interface OriginStatus {
   queue: number;
   count_age_s?: number;
   unheard?: number;
+  changing?: number;
   unanswered?: number;
   queue_too_slow?: number;
   queue_out_of_reach?: number;
@@ -258,6 +259,7 @@ interface Sample {
   lost_share: number;
   small: number;
   small_share: number;
+  no_source?: boolean;
   /** The page adds these. */
   no_picture: number;
   dark_percent: number;

@@ -20,6 +20,8 @@ type Audience struct {
 	CountAgeS float64 `json:"count_age_s"`
 	// Unheard is how many more were counted in another recent second. They have just come or left, or their counts were lost.
 	Unheard int `json:"unheard"`
+	// Changing is by how many each of the first four may be off, because people were changing between them in that second.
+	Changing int `json:"changing"`
 	// Unanswered are browsers that are calling faster than the origin can connect them. The figures may lack those too.
 	Unanswered int `json:"unanswered"`
 	// These are parts of Queue, for whom the spare slots are of no use.
@@ -50,7 +52,7 @@ func audienceOf(origin tree.Status) *Audience {
 	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued), NoPicture: int(p.Behind + p.Queued),
 		Small: int(origin.Origin.Small), SmallByNeed: int(origin.Origin.SmallByNeed), DarkShare: q.Recent.DarkShare(),
-		CountAgeS: c.Age.Seconds(), Unheard: int(c.Unheard), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
+		CountAgeS: c.Age.Seconds(), Unheard: int(c.Unheard), Changing: int(c.Changing), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
 	everybody, unable := a.Watching+a.Small+a.NoPicture, a.SmallByNeed+a.QueueTooSlow

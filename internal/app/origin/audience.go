@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/census"
+	"umbra/internal/tuning"
 )
 
 const (
@@ -18,12 +21,26 @@ const (
 	standingQueue = 9
 	// A queue that the spare slots could not take is reported sooner.
 	fullQueue = 2
+	// A second that the origin did not send shows in the viewers' figures for this many seconds: until they give it up, count it, and it leaves the recent ones.
+	unsentShowsFor = int(playout.MaxLag/time.Second) + tuning.CountSeconds + census.RecentSeconds
 )
 
 // audienceWatch raises the warnings about the audience. It takes one look a second.
 type audienceWatch struct {
 	health          *health.Set
 	queued, tooFull int // how many looks in a row saw a queue, and one longer than the spare slots
+	dropped         int // the chunks that the origin had dropped at the last look
+	wasLive         bool
+	unsentFor       int // for how many more looks the viewers' trouble may be that the origin had nothing to send
+}
+
+// noteSource takes whether the origin has a picture now, and how many chunks it has dropped.
+func (w *audienceWatch) noteSource(live bool, dropped int) {
+	w.unsentFor = max(0, w.unsentFor-1)
+	if w.wasLive && !live || dropped > w.dropped {
+		w.unsentFor = unsentShowsFor
+	}
+	w.wasLive, w.dropped = w.wasLive || live, dropped
 }
 
 func (w *audienceWatch) look(a httpapi.Audience, spare int) {
@@ -45,9 +62,9 @@ func (w *audienceWatch) look(a httpapi.Audience, spare int) {
 	w.health.RaiseIf(waiting, queue)
 
 	admitted := a.Watching + a.Small + a.Behind
-	w.health.RaiseIf(a.Behind > 0, troubleWarning("viewers-behind", float64(a.Behind)/float64(max(admitted, 1)),
+	w.health.RaiseIf(a.Behind > 0, w.troubleWarning("viewers-behind", float64(a.Behind)/float64(max(admitted, 1)),
 		fmt.Sprintf("Viewers who are behind or cut off: %d of %d.", a.Behind, admitted)))
-	w.health.RaiseIf(a.GapShare >= someShare, troubleWarning("viewers-losing", a.GapShare,
+	w.health.RaiseIf(a.GapShare >= someShare, w.troubleWarning("viewers-losing", a.GapShare,
 		fmt.Sprintf("Viewers of the full picture lost %.0f%% of the last %d seconds.", 100*a.GapShare, census.RecentSeconds)))
 }
 
@@ -84,16 +101,19 @@ func streak(count int, holds bool) int {
 }
 
 // troubleWarning is about a share of the viewers who have been admitted.
-func troubleWarning(code string, share float64, text string) health.Warning {
-	w := health.Warning{
+func (w *audienceWatch) troubleWarning(code string, share float64, text string) health.Warning {
+	warning := health.Warning{
 		Code: code, Severity: severityOf(share), Text: text,
 		Advice: "If it lasts, check the origin's internet connection and stop other uploads on it. " +
 			"If there are no spare slots, have volunteers with fast connections start watching.",
 	}
-	if w.Severity == health.Notice {
-		w.Advice = "So few usually have trouble with their own connections. There is nothing to do."
+	switch {
+	case warning.Severity == health.Notice:
+		warning.Advice = "So few usually have trouble with their own connections. There is nothing to do."
+	case w.unsentFor > 0:
+		warning.Advice = "The origin has lately had no picture that it could send. Look at the encoder first."
 	}
-	return w
+	return warning
 }
 
 func outdatedPrograms(addrs []netip.AddrPort) health.Warning {

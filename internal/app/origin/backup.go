@@ -96,6 +96,7 @@ const (
 func (o *origin) changeDuty(acting bool, why failover.Cause) {
 	o.keep.SetActing(acting)
 	o.Health.Clear("took-over")
+	o.showSwitches(acting)
 	if !acting {
 		o.Log.Info("standing by", "because", why)
 		return
@@ -104,6 +105,14 @@ func (o *origin) changeDuty(acting bool, why failover.Cause) {
 		Code: "took-over", Severity: health.Notice,
 		Text: fmt.Sprintf("This origin took the show over, because %s.", why), Advice: "Viewers have followed by themselves. Run the show from this console.",
 	}, tookOverFor)
+}
+
+// showSwitches keeps word of a change of telescope off the console while the origin stands by, since no viewer has its pictures then.
+func (o *origin) showSwitches(acting bool) {
+	const code = "encoder-failed-over"
+	if o.Health.Unmute(code); !acting {
+		o.Health.Mute(code)
+	}
 }
 
 // pairWatch turns what the two origins know of each other into the console's check and its warnings.

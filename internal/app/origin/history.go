@@ -20,6 +20,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/wait"
+	"umbra/internal/stream/playout"
 )
 
 const (
@@ -46,11 +47,13 @@ type sample struct {
 	Small     int     `json:"small"`
 	// SmallShare is the part of LostShare that was played in the small picture.
 	SmallShare float64 `json:"small_share"`
+	// NoSource says that the origin had no picture to send, so that Viewers and Small only had a place.
+	NoSource bool `json:"no_source,omitzero"`
 }
 
 func sampleOf(s httpapi.Status) sample {
 	o, t := s.Origin, s.Subtree
-	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, o.MeanLagS, o.MaxLagS, t.MeanDepth, t.MaxDepth, o.LostShare, o.Small, o.LostShare - o.DarkShare}
+	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, o.MeanLagS, o.MaxLagS, t.MeanDepth, t.MaxDepth, o.LostShare, o.Small, o.LostShare - o.DarkShare, s.State != playout.Live}
 }
 
 // history is the last hour, for the console's charts. It is served from memory.

@@ -66,7 +66,7 @@ func (o *origin) recordFigures(ctx context.Context, recorder *recap.Recorder) {
 			cause := blackout.look(time.Now(), p.State, seen)
 			o.setSourceCutOff(cause != "")
 			if cause != "" && !look.OnAir {
-				look.OnAir, look.Each, look.Warnings = true, recap.Sums{}, append(look.Warnings, cause)
+				look.OnAir, look.Blackout, look.Warnings = true, true, append(look.Warnings, cause)
 			}
 			recorder.Look(look)
 		} else {

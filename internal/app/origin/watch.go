@@ -44,6 +44,8 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 		if standsBy {
 			crowd.look(httpapi.Audience{}, 0) // the other origin's console tells of the audience
 		}
+		o.showSwitches(!standsBy)
+		crowd.noteSource(p.State == playout.Live, p.Origin.DroppedChunks)
 		var onSmall int
 		if audience := s.Origin.Audience; audience != nil {
 			onSmall = audience.Small

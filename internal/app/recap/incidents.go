@@ -141,7 +141,7 @@ func (in *Incident) measure(show []stretch) {
 		in.Unheard = in.Unheard || s.unheard && s.People != nil
 		in.Unexplained = in.Unexplained || s.unexplained && s.People != nil
 		if p := s.People; p != nil {
-			in.Audience, in.Queued, in.Behind = max(in.Audience, p.all()), max(in.Queued, p.Queued), max(in.Behind, p.Behind)
+			in.Audience, in.Queued, in.Behind = max(in.Audience, p.all()), max(in.Queued, p.Queued), max(in.Behind, p.fellBehind())
 		}
 	}
 	in.OwedS, in.DarkS = sums.Owed, sums.dark()

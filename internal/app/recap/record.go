@@ -35,7 +35,7 @@ type Span struct {
 	Warnings []string `json:"warnings,omitempty" cbor:"7,keyasint,omitempty"`
 	// Ended says that the operator had ended the show.
 	Ended bool `json:"ended,omitzero" cbor:"8,keyasint,omitempty"`
-	// MostBehind is the most people who were behind in any of its seconds.
+	// MostBehind is the most people who had fallen behind in any of its seconds.
 	MostBehind int64 `json:"most_behind,omitzero" cbor:"9,keyasint,omitempty"`
 	// Machine is the origin's name as a peer, which outlasts a restart. Records of earlier releases lack it.
 	Machine string `json:"machine,omitempty" cbor:"10,keyasint,omitempty"`
@@ -49,7 +49,22 @@ type People struct {
 	Queued int64 `json:"queued" cbor:"4,keyasint,omitempty"`
 	// ByNeed are those of Small who have a slow line, or save data.
 	ByNeed int64 `json:"small_by_need,omitzero" cbor:"5,keyasint,omitempty"`
+	// NoSource are those of Behind who had a place, and lacked a picture only because the origin had none to send.
+	NoSource int64 `json:"no_source,omitzero" cbor:"6,keyasint,omitempty"`
 }
+
+// withoutSource returns the audience of a second in which the origin had no picture. Viewers with a place count themselves as watching all the same.
+func (p *People) withoutSource() *People {
+	if p == nil {
+		return nil
+	}
+	return &People{Behind: p.Behind + p.Full + p.Small, Queued: p.Queued, NoSource: p.Full + p.Small}
+}
+
+// fellBehind returns those of Behind whom a source would not have helped.
+func (p *People) fellBehind() int64 { return p.Behind - p.NoSource }
+
+func (p *People) lacksSource() bool { return p != nil && p.NoSource > 0 }
 
 // apart returns the four figures that add up to the audience, and ByNeed beside them.
 func (p *People) apart() (People, int64) {

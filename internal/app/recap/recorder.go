@@ -24,6 +24,8 @@ type Look struct {
 	Second int64 // in Unix time, on the broadcast's clock
 	OnAir  bool
 	Ended  bool
+	// Blackout says that the show is on air though the source sends nothing.
+	Blackout bool
 	// Machine is the value of Span.Machine.
 	Machine string
 	People  *People // nil while they are not known
@@ -68,6 +70,9 @@ func (r *Recorder) Look(now Look) {
 	}
 	if len(r.looks) == 0 {
 		r.next = now.Second
+	}
+	if now.Blackout || !now.OnAir {
+		now.People, now.Each = now.People.withoutSource(), Sums{}
 	}
 	r.looks = append(r.looks, now)
 	seconds := now.Second - tuning.CountSeconds + 1 - r.next
@@ -121,7 +126,7 @@ func (r *Recorder) extend(then Look, seconds int64, sums Sums) {
 		s.People = then.People
 	}
 	if then.People != nil {
-		s.MostBehind = max(s.MostBehind, then.People.Behind)
+		s.MostBehind = max(s.MostBehind, then.People.fellBehind())
 	}
 	for _, code := range then.Warnings {
 		if len(s.Warnings) < maxWarnings && !slices.Contains(s.Warnings, code) {
@@ -135,7 +140,8 @@ func (r *Recorder) extend(then Look, seconds int64, sums Sums) {
 
 // goesOnIn reports whether the report would treat a look's second as it does those of the span.
 func (s *Span) goesOnIn(l Look) bool {
-	return s.OnAir == l.OnAir && s.Ended == l.Ended && (s.People == nil) == (l.People == nil) && (s.People.all() == 0) == (l.People.all() == 0)
+	return s.OnAir == l.OnAir && s.Ended == l.Ended && (s.People == nil) == (l.People == nil) && (s.People.all() == 0) == (l.People.all() == 0) &&
+		s.People.lacksSource() == l.People.lacksSource()
 }
 
 func (r *Recorder) closeSpan() {

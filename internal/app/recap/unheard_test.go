@@ -1,12 +1,6 @@
 package recap
 
-import (
-	"fmt"
-	"testing"
-
-	"umbra/internal/tree/census"
-	"umbra/lab/knownbug"
-)
+import "testing"
 
 func TestATimeInWhichNobodyWasHeardIsUnknown(t *testing.T) {
 	book := NewBook()
@@ -69,14 +63,32 @@ func TestAFewWhoReturnBehindShowThatTheCountLackedThem(t *testing.T) {
 	}
 }
 
-func TestALongOutageOfAFewViewersIsCountedWhole(t *testing.T) {
-	away, back := watchedBy(99, 0), watchedBy(99, 1)
-	away.Seconds, back.Sums = 60, Sums{Owed: 1000, Lost: min(60, int64(census.MostLostAtOnce))}
-	var seen error
-	if r := reportOn(watchedBy(100, 0), away, back); r.DarkS+r.UnknownS < away.Seconds {
-		seen = fmt.Errorf("one viewer missed %d s, and the report has %d s dark and %d s unknown", away.Seconds, r.DarkS, r.UnknownS)
+func TestNobodyIsChartedAsWatchingWhileTheOriginHasNoPicture(t *testing.T) {
+	for name, silent := range map[string]Look{"a blackout": {OnAir: true, Blackout: true}, "a pause": {}, "a break": {Ended: true}} {
+		book := NewBook()
+		recorder := NewRecorder(book, false, true)
+		for second := range int64(60) {
+			look := Look{OnAir: true}
+			if second >= 12 && second < 33 {
+				look = silent
+			}
+			look.Second, look.People, look.Totals = began+second, &People{Full: 3, Small: 1, ByNeed: 1}, Sums{Owed: 4 * second}
+			recorder.Look(look)
+		}
+		r := book.Report(nil, Window{})
+		for _, p := range r.Points {
+			want := People{Full: 3, Small: 1}
+			if p.To > began+12 && p.From < began+33 {
+				want = People{Behind: 4, NoSource: 4}
+			}
+			if p.Peak != want {
+				t.Errorf("in %s, the chart has %+v", name, p)
+			}
+		}
+		if len(r.Points) < 3 || r.UnknownS != 0 {
+			t.Errorf("in %s, the report is %+v", name, r)
+		}
 	}
-	knownbug.Open(t, "If the lines of a few viewers fail for long, the report counts only about 8 s of each one's loss.", seen)
 }
 
 func TestASilenceWhoseBeginningNoOriginRecordedIsUnknown(t *testing.T) {

@@ -124,7 +124,7 @@ func (f filler) packet(k kind) *Packet {
 	case *Ask:
 		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
 		for i := range m.Batches {
-			m.Batches[i].Devices, m.Batches[i].Gateways = Devices{}, 0
+			m.Batches[i].Devices, m.Batches[i].Gateways, m.Batches[i].Retold = Devices{}, 0, 0
 		}
 	case *Welcome:
 		m.Small |= 1

@@ -16,8 +16,11 @@ type People struct {
 type Picture struct {
 	Lost   uint32 // seconds of the show that they found, in this second, they will never get
 	Filled uint32 // lost seconds that they found, in this second, the other picture had played
-	LagSum time.Duration
-	MaxLag time.Duration
+	// Unheard are those of Lost whose viewer hears nobody. They may well not arrive, so it tells them again as Retold once it is back.
+	Unheard uint32
+	Retold  uint32 // it travels as Devices do
+	LagSum  time.Duration
+	MaxLag  time.Duration
 }
 
 // Stuck counts those of the queued who do not wait for room.
@@ -56,11 +59,12 @@ type Tally struct {
 
 func (m *Tally) code(c *coder) {
 	u32(c, &m.Second)
-	u32(c, &m.Watching)
-	u32(c, &m.Behind)
-	u32(c, &m.Queued)
+	u24(c, &m.Watching)
+	u24(c, &m.Behind)
+	u24(c, &m.Queued)
 	u24(c, &m.Lost)
 	u24(c, &m.Filled)
+	u24(c, &m.Unheard)
 	scaled(c, &m.LagSum, LagStep, 4)
 	scaled(c, &m.MaxLag, LagStep, 2)
 	u24(c, &m.TooSlow)
@@ -84,7 +88,8 @@ func (*Count) kind() kind { return kindCount }
 func (m *Count) code(c *coder) {
 	u32(c, &m.Complete)
 	list(c, &m.Tallies, MaxTallies, (*Tally).code)
-	hasGateways := c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Gateways > 0 })
+	hasRetold := c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Retold > 0 })
+	hasGateways := hasRetold || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Gateways > 0 })
 	if hasGateways || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Devices != Devices{} }) {
 		for i := range min(len(m.Tallies), MaxTallies) {
 			m.Tallies[i].Devices.code(c)
@@ -93,6 +98,11 @@ func (m *Count) code(c *coder) {
 	if hasGateways {
 		for i := range min(len(m.Tallies), MaxTallies) {
 			c.count(&m.Tallies[i].Gateways)
+		}
+	}
+	if hasRetold {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			c.count(&m.Tallies[i].Retold)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the protocol's. An origin answers another version with Outdated.
-const Version = 5
+const Version = 6
 
 // Purpose is why a peer asks.
 type Purpose uint8

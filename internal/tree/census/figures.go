@@ -22,6 +22,9 @@ type Caveats struct {
 	Age time.Duration
 	// Unheard is how many more were counted in another second of the last fifteen. They may have come or left, or their counts may have been lost.
 	Unheard uint32
+	// Changing is by how many each figure may be off, because people were changing between them. Their clocks
+	// differ a little, so one second can count both those who were about to leave a picture and those who had just come to it.
+	Changing uint32
 	// Unanswered are browsers that the origin has had no room to connect, and so to count. The node's driver fills it in.
 	Unanswered int
 	// Stuck are those of the queue whom more room would not help.
@@ -37,13 +40,15 @@ func Read(now unit.Instant, full, small *Total) *Figures {
 		return nil
 	}
 	var best Figures
+	var shown uint32
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
 		f := figuresOf(second, full, small)
 		f.Age = now.Sub(startOf(second))
 		if f.covers(best) || f.settled() && f.everybody() > best.everybody() {
-			best = f
+			best, shown = f, second
 		}
 	}
+	best.Changing = best.changeFrom(figuresOf(shown-1, full, small))
 	best.Unheard = max(mostLately(now, full, small), best.everybody()) - best.everybody()
 	return &best
 }
@@ -63,6 +68,12 @@ func figuresOf(second uint32, full, small *Total) Figures {
 }
 
 func (f Figures) everybody() uint32 { return everybody(f.People) + f.Small }
+
+// changeFrom returns the most by which a figure differs from another second's. Whoever changes is in one of these three before or after.
+func (f Figures) changeFrom(other Figures) uint32 {
+	distance := func(a, b uint32) uint32 { return max(a, b) - min(a, b) }
+	return max(distance(f.Small, other.Small), distance(f.Behind, other.Behind), distance(f.Queued, other.Queued))
+}
 
 // covers reports whether no figure is lower than the other's.
 func (f Figures) covers(other Figures) bool {

@@ -10,9 +10,12 @@ import (
 )
 
 // Three viewers leave the small picture just after a second has begun. Then three others, whose clocks lag, turn to it.
-func TestPeopleWhoChangePictureAreCountedUnderTheRightOne(t *testing.T) {
+func TestTheCountsSayHowManyMayBeUnderTheWrongPicture(t *testing.T) {
 	const each, changeAfter = 3, 100 * time.Millisecond
 	full, small := new(Total), new(Total)
+	for _, tree := range []*Total{full, small} {
+		tree.Receive(start, new(Link), &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start) - 1, People: wire.People{Watching: each}}}})
+	}
 	for _, lag := range []time.Duration{0, 300 * time.Millisecond} {
 		var person Person
 		person.Take(start.Add(-time.Second), start.Add(-time.Second))
@@ -31,11 +34,9 @@ func TestPeopleWhoChangePictureAreCountedUnderTheRightOne(t *testing.T) {
 	if shown.everybody() != 2*each {
 		t.Fatalf("%d people are shown as %+v", 2*each, shown)
 	}
-	var seen error
-	if shown.Small > each {
-		seen = fmt.Errorf("%d had the small picture at any moment, and the origin shows %d", each, shown.Small)
+	if shown.Small-shown.Changing != each || shown.Watching+shown.Changing != each {
+		t.Errorf("%d had each picture at nearly every moment, and the origin shows %+v", each, shown)
 	}
-	knownbug.Open(t, "While many viewers change picture at once, or just after a reopening, the console can count a few of them under the wrong heading.", seen)
 }
 
 func TestOnePeerCannotMakeUpAnAudience(t *testing.T) {

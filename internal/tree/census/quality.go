@@ -80,6 +80,7 @@ func (t *Total) Settle(now unit.Instant, onAir bool) {
 		var people uint32
 		if second-l.next < wire.MaxTallies { // older ones have lost their place
 			closed, people = t.secondsOf(l.next), everybody(t.tallyOf(l.next).People)
+			l.total.add(t.retoldIn(t.tallyOf(l.next)))
 		}
 		l.closed[l.next%RecentSeconds], l.people[l.next%RecentSeconds] = closed, people
 		l.total.add(closed)
@@ -103,7 +104,7 @@ func (t *Total) secondsOf(second uint32) Seconds {
 	}
 	if t.ledger.dark[second%wire.MaxTallies] == second {
 		// Connected viewers hear only that the source is idle, so they report no loss. Those who are behind do.
-		s.Lost += uint64(p.Watching)
+		s.Lost, s.On = s.Lost+uint64(p.Watching), Watched{}
 	}
 	return s
 }

@@ -17,6 +17,8 @@ type Total struct {
 	fromTree tallies
 	direct   [wire.MaxTallies]batchSum
 	ledger   ledger
+	outages  outages
+	shared   *outages // the full picture's, in the small one's Total
 	// The origin has been listening from listenedFrom until listenedTo without a break.
 	listenedFrom, listenedTo unit.Instant
 }

@@ -96,3 +96,47 @@ func TestAnEndAndAReopeningCostNoSecond(t *testing.T) {
 		})
 	}
 }
+
+// cutLine lets nothing arrive at the viewer for some time.
+func (h *home) cutLine(seconds float64) {
+	h.cutsFull, h.cutsSmall = true, true
+	h.run(seconds)
+	h.cutsFull, h.cutsSmall = false, false
+}
+
+func TestAViewerThatReturnsTellsItsWholeOutageOnce(t *testing.T) {
+	for _, bothWays := range []bool{true, false} {
+		inEitherPicture(t, fmt.Sprint("both ways ", bothWays), func(h *home) {
+			before := h.unplayed()
+			h.muted = bothWays
+			h.cutLine(60)
+			h.muted = false
+			h.run(40)
+			h.expectDark(h.unplayed()-before, 2)
+			if got := h.counted(); got.Owed > uint64(h.passed/time.Second) {
+				h.Errorf("in %v, the origin counted %+v", h.passed, got)
+			}
+		})
+	}
+}
+
+func TestAViewerTellsOfNoOutageForATimeWithNoShow(t *testing.T) {
+	for name, pause := range map[string]func(h *home, on bool){
+		"the show is ended": func(h *home, on bool) { h.origin.Full.SetEnded(h.now, on) },
+		"the source pauses": func(h *home, on bool) { h.sourceSilent = on },
+	} {
+		inEitherPicture(t, name, func(h *home) {
+			h.muted = true
+			h.cutLine(2)
+			pause(h, true)
+			h.cutLine(60)
+			pause(h, false)
+			h.cutLine(2)
+			h.muted = false
+			h.run(40)
+			if got := h.counted(); got.Lost-got.Small > 20 {
+				h.Errorf("the origin counted %+v", got)
+			}
+		})
+	}
+}

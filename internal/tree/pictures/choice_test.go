@@ -38,6 +38,7 @@ type home struct {
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
 	cutsSmall bool
+	muted     bool // nothing that the viewer sends arrives
 
 	originCfg failover.BroadcasterConfig
 	notes     string
@@ -120,6 +121,9 @@ func (h *home) run(seconds float64) {
 			if m, ok := p.Msg.(*wire.Ask); ok && h.questionsCarryNoWait && m.Purpose != wire.ToBeCounted {
 				m.Waiter = nil
 			}
+		}
+		if h.muted {
+			h.below.sent = nil
 		}
 		h.below.deliverEach(h.now, h.origin)
 		if !h.viewer.Parent().IsZero() {

@@ -60,7 +60,7 @@ func (u *Upstream) onWelcome(now unit.Instant, m ask.Answer) {
 		n.Rate = m.Rate
 	}
 	if m.FromOrigin {
-		u.counter.OnOriginAnswer(m.Welcome)
+		u.counter.OnOriginAnswer(now, m.Welcome)
 	} else {
 		u.counter.OnEntryAnswer(m.From, m.Welcome)
 	}

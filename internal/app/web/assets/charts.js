@@ -50,6 +50,7 @@ async function fetchSamples(run) {
   if (!fresh.length) return;
   for (const sample of fresh) {
     sample.no_picture = sample.queue + sample.behind;
+    if (sample.no_source) Object.assign(sample, { viewers: 0, small: 0, no_picture: sample.no_picture + sample.viewers + sample.small });
     sample.lost_percent = 100 * sample.lost_share;
     sample.dark_percent = 100 * (sample.lost_share - sample.small_share);
   }

@@ -33,17 +33,20 @@ const figure = (value, format) => (value === undefined ? "–" : format(value));
 function showAudience(status) {
   const origin = status?.backup?.acting === false ? undefined : status?.origin;
   const tree = origin && status?.subtree.size ? status.subtree : undefined;
-  const sourceIdle = status?.state === "source-idle"; // nobody has a picture then, though the viewers are connected
+  const sourceIdle = status?.state === "source-idle";
+  // Viewers with a place count themselves as watching, even while the origin has no picture to send.
+  const counted = origin?.watching === undefined ? undefined : origin;
+  const waiting = counted && status?.state !== "live" ? counted.watching + counted.small : 0;
   write({
-    "viewers": figure(origin?.watching, count),
-    "small": figure(origin?.small, count),
-    "no-picture": figure(sourceIdle && origin?.watching !== undefined ? origin.watching + origin.small + origin.no_picture : origin?.no_picture, count),
+    "viewers": figure(waiting ? 0 : counted?.watching, count),
+    "small": figure(waiting ? 0 : counted?.small, count),
+    "no-picture": figure(counted && counted.no_picture + waiting, count),
     "spare": figure(origin?.spare, count),
     "queue": figure(origin?.queue, count),
     "behind": figure(origin?.behind, count),
     "lag": figure(origin?.watching || origin?.behind ? origin.mean_lag_s : undefined, seconds),
     "depth": figure(tree?.max_depth, count),
-    "audience-caveats": describeCaveats(origin),
+    "audience-caveats": describeCaveats(origin, waiting),
     "capacity": status?.state === "ended" ? "" : origin?.capacity?.text ?? "",
     "tree-detail": describeTree(status),
   });
@@ -51,14 +54,20 @@ function showAudience(status) {
   showTreeTop(status?.children ?? []);
 }
 
-/** Says what the counts of people leave out. @param {Status["origin"]} origin */
-function describeCaveats(origin) {
-  const { count_age_s: age, unheard, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+/**
+ * Says what the counts of people leave out.
+ * @param {Status["origin"]} origin
+ * @param {number} waiting those who have a place, while the origin has no picture to send
+ */
+function describeCaveats(origin, waiting) {
+  const { count_age_s: age, unheard, changing, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
   return [
-    age !== undefined && `At least this many people were there ${Math.max(1, Math.ceil(age))} s ago. Anyone whose report has not arrived is missing.`,
+    waiting && `Connected, and ready for the picture when the origin has one: ${count(waiting)}.`,
+    age !== undefined && `At least this many people were there ${Math.max(1, Math.ceil(age))} s ago, by their own word. Anyone whose report has not arrived is missing.`,
     unheard && `Counted a few seconds earlier or later, and not then: ${count(unheard)}. They have just come or left, or are missing from these counts.`,
+    changing && `People were changing picture then, so each count may be off by ${count(changing)}.`,
     unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
-    byNeed && `On the small picture because of a slow line, or by choice: ${count(byNeed)}.`,
+    byNeed && !waiting && `On the small picture because of a slow line, or by choice: ${count(byNeed)}.`,
     outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
     tooSlow && `In the queue because their download is too slow: ${count(tooSlow)}.`,
   ].filter(Boolean).join(" ");

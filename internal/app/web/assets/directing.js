@@ -37,13 +37,23 @@ function markerRow({ name, time_ms }, action) {
 /** An origin that runs is heard several times in this many seconds. */
 const HEARD_WITHIN_S = 0.5;
 
-/** Throws unless an origin that is on air has the decision that was just made. */
-async function checkViewersSeeIt() {
+/**
+ * Says who has the decision that was just made, and throws if no viewer is known to get it.
+ * @param {string} everybody what to say if each origin that can have viewers has it
+ */
+async function whoSeesIt(everybody) {
   /** @type {Status} */
-  const { backup } = await request("/status");
-  if (backup && !backup.acting && !(backup.present && backup.silent_s < HEARD_WITHIN_S)) {
-    throw new Error("Saved here, but this origin stands by and the other does not answer. Viewers get it once the two meet, or this one takes over.");
+  const { backup, children, origin } = await request("/status");
+  const parted = backup && !(backup.present && backup.silent_s < HEARD_WITHIN_S);
+  if (backup && !backup.acting) {
+    if (parted) throw new Error("Saved here, but this origin stands by and the other does not answer. Viewers get it once the two meet, or this one takes over.");
+    return everybody;
   }
+  // Just after a takeover the people have not been counted yet.
+  const connected = origin?.watching === undefined ? children.length > 0 : origin.watching + origin.small + origin.no_picture > 0;
+  if (parted && !connected) throw new Error("Saved here, but no viewer is connected and the other origin does not answer. If they watch there, use its console.");
+  if (parted) return "Sent to this origin's viewers. The other origin does not answer, so anybody who watches there does not get it.";
+  return connected || !origin?.owed_s ? everybody : "Saved. No viewer is connected now.";
 }
 
 onSubmit("programme", async () => {
@@ -52,8 +62,7 @@ onSubmit("programme", async () => {
     throw isStale(error) ? new Error(`${messageOf(error)}. ${standing}`) : error;
   });
   for (const { field, text } of changes) field.defaultValue = text;
-  await checkViewersSeeIt();
-  return "Viewers see it now.";
+  return whoSeesIt("Viewers see it now.");
 });
 
 onSubmit("announce", async () => {
@@ -61,8 +70,7 @@ onSubmit("announce", async () => {
   const text = typed.trim();
   await control("announce", { text });
   if (announcement.value === typed) announcement.value = "";
-  await checkViewersSeeIt();
-  return text ? `Announced: ${text}` : "The announcement is taken back.";
+  return whoSeesIt(text ? `Announced: ${text}` : "The announcement is taken back.");
 });
 
 /** Marks the moment of the click. It asks before it moves a marker. @param {string} name */

@@ -3,7 +3,7 @@
 import { find } from "./dom.js";
 import { compact, utc } from "./format.js";
 
-const LINE_COLOURS = ["--corona", "--sky", "--bad", "--good"];
+const LINE_COLOURS = ["--corona", "--sky", "--bad", "--good", "--quiet"];
 /** Labels that are this many seconds apart give the day too. */
 const DAYS_FROM_S = 4 * 3600;
 

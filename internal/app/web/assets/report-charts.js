@@ -11,13 +11,14 @@ const mean = (seconds) => (p) => (p.on_air_s ? seconds(p) / p.on_air_s : null);
 const percentOfOwed = (seconds) => (p) => (p.owed_s ? 100 * Math.min(1, Math.max(0, seconds(p)) / p.owed_s) : null);
 /** Figures of earlier releases have only the seconds. */
 const byNeed = (/** @type {ReportPoint} */ p) => p.peak_by_need ?? Math.min(p.peak.small, p.by_need_s / Math.max(p.on_air_s, 1));
+const noSource = (/** @type {ReportPoint} */ p) => p.peak.no_source ?? 0;
 
 /** @type {{id: string, inPercent?: boolean, lines: Record<string, Line>}[]} */
 const CHARTS = [
   { id: "chart-people", lines: { Full: (p) => p.peak.full, Small: (p) => p.peak.small, None: (p) => p.peak.behind + p.peak.queued } },
   { id: "chart-devices", lines: { "Phone or tablet": mean((p) => p.phone_s), "Computer's browser": mean((p) => p.browser_s), "Program": mean((p) => p.program_s) } },
   { id: "chart-lost", inPercent: true, lines: { "No picture": percentOfOwed((p) => p.lost_s - p.small_s) } },
-  { id: "chart-why", lines: { "Waited on the small one": (p) => p.peak.small - byNeed(p), "Slow line or by choice": byNeed, "Behind": (p) => p.peak.behind, "In the queue": (p) => p.peak.queued } },
+  { id: "chart-why", lines: { "Waited on the small one": (p) => p.peak.small - byNeed(p), "Slow line or by choice": byNeed, "Behind": (p) => p.peak.behind - noSource(p), "In the queue": (p) => p.peak.queued, "No source": noSource } },
 ];
 
 const plots = CHARTS.map(({ id, inPercent, lines }) => ({

@@ -26,11 +26,12 @@ function stateOf({ state, fed, restarted, wrong_pass: wrongPass }) {
 /** @param {ServerLoad} load */
 const loadOf = ({ children, room }) => (children + room ? `${count(children)} of ${count(children + room)}` : "0");
 
-/** @param {Server} server */
-function portsOf({ udp_open: udpOpen, tcp }) {
+/** Only a host that the server has never sent to can test its UDP port, and a small audience may have none. @param {Server} server */
+function portsOf({ udp_open: udpOpen, tcp, full, small }) {
+  const untested = full.children + small.children ? marked("UDP not confirmed, but feeding", "plain") : marked("UDP not confirmed", "notice");
   /** @type {Record<Server["tcp"], Tone>} */
   const tones = { open: "good", closed: "critical", unknown: "plain" };
-  return make("span", {}, udpOpen ? marked("UDP open", "good") : marked("UDP not reached", "degraded"), " · ", marked(`TCP ${tcp}`, tones[tcp]));
+  return make("span", {}, udpOpen ? marked("UDP open", "good") : untested, " · ", marked(`TCP ${tcp}`, tones[tcp]));
 }
 
 /** @param {Server} server */

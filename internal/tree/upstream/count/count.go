@@ -56,7 +56,11 @@ type Counter struct {
 	filled      uint32       // likewise, the lost seconds that the other picture played
 	passedAt    unit.Instant // when counts last went to a parent or to the origin
 	repeatAt    unit.Instant
-	counted     census.Person // only the full node's is used
+
+	// Only the full node's are used.
+	counted census.Person
+	outage  census.Outage
+	heardAt unit.Instant // when the viewer last had a working parent, or an answer from the origin
 
 	// While the viewer has no parent, its counts go to one party: this server, or the origin if it is zero.
 	server netip.AddrPort
@@ -140,6 +144,7 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 		c.filled += min(uint32(filled), census.MostLostAtOnce)
 		picture = wire.Picture{Lost: min(c.untold, 1), Filled: min(c.filled, 1), LagSum: lag, MaxLag: lag}
 		c.untold, c.filled = c.untold-picture.Lost, c.filled-picture.Filled
+		c.noteOutage(now, &picture)
 	} else if c.Node.Counterpart != nil && !c.Node.Small() && c.counterpart != nil {
 		c.counterpart.untold += min(uint32(c.losses.BeforeOther(player, lost)), census.MostLostAtOnce)
 	}
@@ -148,6 +153,21 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 		c.Relay.CountStuck(c.Viewer.Stuck(now))
 	} else if self.Watching > 0 && c.Viewer.NeedsSmall(now) {
 		c.Relay.CountStuck(wire.Stuck{TooSlow: 1})
+	}
+}
+
+// unheardAfter is the silence after which a viewer takes its counts for lost. It gives its first second up only later.
+const unheardAfter = 5 * time.Second
+
+// noteOutage has the seconds that are lost while the viewer hears nobody told again once it is back.
+func (c *Counter) noteOutage(now unit.Instant, picture *wire.Picture) {
+	own := c.full()
+	own.outage.Played(c.Player.Newest())
+	if !c.cutOff() {
+		own.heardAt = now
+		own.outage.Retell(picture)
+	} else if now.Sub(own.heardAt) > unheardAfter {
+		own.outage.Mark(picture)
 	}
 }
 
@@ -303,8 +323,8 @@ func (c *Counter) fill(now unit.Instant, m *wire.Ask) {
 }
 
 // OnOriginAnswer notes an answer from the origin.
-func (c *Counter) OnOriginAnswer(m *wire.Welcome) {
-	c.answeredAt = c.Origin.OriginAddr()
+func (c *Counter) OnOriginAnswer(now unit.Instant, m *wire.Welcome) {
+	c.answeredAt, c.full().heardAt = c.Origin.OriginAddr(), now
 	if c.retry = 0; m.Verdict == wire.Queued {
 		c.retry = min(m.Retry, tuning.MostQueueRetry)
 	}

@@ -1,0 +1,34 @@
+package census
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/net/wire"
+)
+
+// totalAfter has one child give the origin a tally in each second, and returns the sums once they are settled.
+func totalAfter(total *Total, onAir bool, tallies ...wire.Tally) Seconds {
+	now := start
+	for _, t := range append(tallies, make([]wire.Tally, wire.MaxTallies)...) {
+		t.Second = secondOf(now)
+		total.Settle(now, onAir)
+		total.Receive(now, new(Link), &wire.Count{Tallies: []wire.Tally{t}})
+		now = now.Add(time.Second)
+	}
+	return total.Quality(now).Total
+}
+
+func TestNobodyWatchesOnAnyDeviceInABlackout(t *testing.T) {
+	phone := wire.Tally{People: wire.People{Watching: 1}, Devices: wire.Devices{Phones: 1}}
+	if got := totalAfter(&Total{SourceCutOff: true}, false, phone, phone); got != (Seconds{Owed: 2, Lost: 2}) {
+		t.Errorf("the origin counted %+v", got)
+	}
+}
+
+func TestOnePersonRetellsOnlySoMuchInASecond(t *testing.T) {
+	liar := wire.Tally{People: wire.People{Watching: 1}, Picture: wire.Picture{Retold: wire.MaxCount}}
+	if got := totalAfter(new(Total), true, liar); got.Lost != uint64(MostLostAtOnce) {
+		t.Errorf("the origin counted %+v", got)
+	}
+}
