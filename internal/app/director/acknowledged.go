@@ -70,7 +70,7 @@ func (d *Director) awaitAcknowledgement(ctx context.Context) error {
 		switch {
 		case byOther:
 			return nil
-		case ctx.Err() == nil && (otherMay || archive.KnowsKeepers() && !byKeeper.Load()):
+		case ctx.Err() == nil && (otherMay || archive.KnowsKeepers() && (hasOther || !byKeeper.Load())):
 			wait.For(ctx, 10*time.Millisecond)
 		case !byKeeper.Load():
 			return errUnacknowledged
