@@ -82,9 +82,11 @@ func TestTheReportsSecondsAgreeWithWhatAViewerPlayed(t *testing.T) {
 		line := newDroppingLine(t, origin)
 		_, played := watch(t, origin, line.link)
 		line.down.Store(true)
-		origin.waitReport("the outage, while it lasts", func(r recap.Report) bool { return r.UnknownS >= 10 })
+		origin.waitReport("the outage, while it lasts", func(r recap.Report) bool { return r.UnknownS >= 20 })
 		line.down.Store(false)
-		expectReportAgrees(t, origin, played)
+		if r := expectReportAgrees(t, origin, played); r.DarkS < 15 {
+			t.Errorf("it has told of only %d s", r.DarkS)
+		}
 	})
 	t.Run("through a reopening", func(t *testing.T) {
 		t.Parallel()

@@ -45,8 +45,11 @@ func (o *Outage) Retell(p *wire.Picture) {
 	o.untold -= p.Retold
 }
 
-// outages is the origin's part. It has the marked seconds that have arrived, and have not been told again.
-type outages struct{ arrived uint64 }
+// outages is the origin's part.
+type outages struct {
+	arrived uint64 // marked seconds that have not been told again
+	ownFrom uint32 // marks in earlier seconds are of another run's chunks, and will never be
+}
 
 // ShareOutages lets a person mark seconds in one picture's tree, and tell them again in the other's.
 func (t *Total) ShareOutages(other *Total) {
@@ -56,7 +59,9 @@ func (t *Total) ShareOutages(other *Total) {
 // retoldIn returns the seconds that are new, of those that a closed second tells again. They are from long before, so they are not recent.
 func (t *Total) retoldIn(p wire.Tally) Seconds {
 	o, most := cmp.Or(t.shared, &t.outages), uint64(admitted(p.People))*uint64(MostLostAtOnce)
-	o.arrived += min(uint64(p.Unheard), uint64(p.Lost), most)
+	if p.Second >= o.ownFrom {
+		o.arrived += min(uint64(p.Unheard), uint64(p.Lost), most)
+	}
 	retold := min(uint64(p.Retold), most)
 	repeated := min(retold, o.arrived)
 	o.arrived -= repeated

@@ -32,3 +32,14 @@ func TestOnePersonRetellsOnlySoMuchInASecond(t *testing.T) {
 		t.Errorf("the origin counted %+v", got)
 	}
 }
+
+func TestMarksThatARestartBringsCancelNoLaterOutage(t *testing.T) {
+	total, one := new(Total), wire.People{Behind: 1}
+	total.Restarted(start)
+	tallies := make([]wire.Tally, 20)
+	tallies[0] = wire.Tally{People: one, Picture: wire.Picture{Lost: 1, Unheard: 1}}
+	tallies[19] = wire.Tally{People: one, Picture: wire.Picture{Retold: 3}}
+	if got := totalAfter(total, true, tallies...); got.Lost != 4 {
+		t.Errorf("the origin counted %+v", got)
+	}
+}

@@ -24,7 +24,9 @@ type Total struct {
 }
 
 // Restarted says that there may be an audience already, which the origin has yet to hear from.
-func (t *Total) Restarted(now unit.Instant) { t.listenedFrom = now }
+func (t *Total) Restarted(now unit.Instant) {
+	t.listenedFrom, t.outages.ownFrom = now, secondOf(now)+tuning.CountSeconds
+}
 
 // Round notes that the origin is running.
 func (t *Total) Round(now unit.Instant) {

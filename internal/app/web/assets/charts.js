@@ -10,7 +10,9 @@ const HEIGHT = 150;
 /** Samples come each second. Between two that are further apart than this, the origin was down. */
 const OUTAGE_MS = 2500;
 
-/** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>, needsViewers?: boolean}[]} */
+/** @typedef {Exclude<keyof Sample, "no_source">} Figure */
+
+/** @type {{id: string, show: (n: number) => string, lines: Partial<Record<Figure, string>>, needsViewers?: boolean}[]} */
 const CHARTS = [
   { id: "chart-audience", show: count, lines: { viewers: "Full", small: "Small", no_picture: "None" } },
   { id: "chart-lost", show: (n) => percent(n / 100), lines: { dark_percent: "No picture", lost_percent: "Not in full" } },
@@ -27,7 +29,7 @@ function timeRange(times) {
 
 const plots = CHARTS.map(({ id, show, lines, needsViewers }) => ({
   needsViewers,
-  keys: /** @type {(keyof Sample)[]} */ (Object.keys(lines)),
+  keys: /** @type {Figure[]} */ (Object.keys(lines)),
   plot: makePlot(id, Object.values(lines), {
     height: HEIGHT,
     show,
