@@ -162,6 +162,8 @@ describes the product as it is today.
 - [Runs form a signed chain](chain-of-runs.md)
 - [A sender's late seconds](late-seconds.md)
 - [Readers prove their answer, or say that they doubt it](readers-prove-or-doubt.md)
+- [An end grows old](an-end-grows-old.md)
+- [The counts say what they lack](counts-say-what-they-lack.md)
 - [Paths across a LAN](paths-across-a-lan.md)
 
 ## Bugs

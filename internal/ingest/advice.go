@@ -274,7 +274,7 @@ func failedOver(from, to string) health.Warning {
 func standsInAfterOutage(from, to string) health.Warning {
 	return health.Warning{Code: codeFailedOver, Severity: health.Degraded,
 		Text:   fmt.Sprintf("The telescopes were cut off together, and %s was slow to return, so %s took over.", from, to),
-		Advice: "umbra cuts back by itself once the picture is back. Check the origin's line."}
+		Advice: "umbra cuts back by itself once the picture is back. Check the lines that the telescopes share on their way to the origin."}
 }
 
 func senderSilent(src source) health.Warning {

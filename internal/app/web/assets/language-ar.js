@@ -50,7 +50,7 @@ export const sentences = {
   "Ended": "انتهى",
   "Resting": "في استراحة",
   "The broadcast has ended": "انتهى البث",
-  "One of the organisers' computers does not answer, so that is not sure.": "أحد حواسيب المنظمين لا يستجيب، لذا فالأمر غير مؤكد.",
+  "Word from the organisers does not get through, so that is not sure.": "لا تصل أخبار من المنظمين، لذا فالأمر غير مؤكد.",
   "If the show goes on, it starts here again by itself.": "إذا استمر البث فسيبدأ هنا من جديد تلقائيًا.",
   "Thank you for watching.": "شكرًا على المشاهدة.",
   "No more live picture will come.": "لن تصل صورة مباشرة بعد الآن.",

@@ -47,7 +47,7 @@ export const sentences = {
   "Ended": "Finalizada",
   "Resting": "En reposo",
   "The broadcast has ended": "La emisión ha terminado",
-  "One of the organisers' computers does not answer, so that is not sure.": "Uno de los equipos de la organización no responde, así que no es seguro.",
+  "Word from the organisers does not get through, so that is not sure.": "No llegan noticias de la organización, así que no es seguro.",
   "If the show goes on, it starts here again by itself.": "Si la emisión continúa, se reanudará aquí sola.",
   "Thank you for watching.": "Gracias por verla.",
   "No more live picture will come.": "No habrá más imagen en directo.",

@@ -47,7 +47,7 @@ export const sentences = {
   "Ended": "Terminé",
   "Resting": "Au repos",
   "The broadcast has ended": "La diffusion est terminée",
-  "One of the organisers' computers does not answer, so that is not sure.": "L’un des ordinateurs des organisateurs ne répond pas, ce n’est donc pas certain.",
+  "Word from the organisers does not get through, so that is not sure.": "Les nouvelles des organisateurs ne passent pas, ce n’est donc pas certain.",
   "If the show goes on, it starts here again by itself.": "Si la diffusion continue, elle reprendra ici d’elle-même.",
   "Thank you for watching.": "Merci de l’avoir regardée.",
   "No more live picture will come.": "Il n’y aura plus d’image en direct.",

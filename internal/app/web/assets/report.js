@@ -25,7 +25,7 @@ const doubtsOf = (report) => [
   report.loading && "The origin has not read its disk yet, so its earlier runs are missing.",
   report.unsaved && !report.loading && "The origin's disk fails, so the newest figures are only in memory.",
   report.earlier_unknown && "The figures do not go back to the broadcast's first start. Anything earlier is not known.",
-  report.unknown_s && `For ${lengthOf(report.unknown_s)} of the show, the audience is not known, or only in part. The totals leave that out.`,
+  report.unknown_s && `For ${lengthOf(report.unknown_s)} of the show, the audience is not known, or only in part. The totals may lack that.`,
   report.open_ended && `The show was still on air at ${time(report.to)}, where the figures end. Anything later is not known yet.`,
   report.unknown_outside_s && `There are no figures for ${lengthOf(report.unknown_outside_s)} outside the show. No origin was running then, or its figures have not reached this one.`,
 ].flatMap((text) => (text ? [text] : []));
@@ -61,7 +61,7 @@ function showTotals(report) {
 function showLosses({ dark_s: dark, dropped_s: dropped, unknown_s: unknown, incidents, more_incidents: more }) {
   write({
     "losses-summary": [
-      dark ? `Summed over the audience, at least ${lengthOf(dark)} had no picture. Viewers whose own line fails cannot report all that they miss.` : `Nobody reported a second without a picture${unknown ? ", in the time that is known" : ""}.`,
+      dark ? `Summed over the audience, at least ${lengthOf(dark)} had no picture. A viewer whose line fails reports what it has missed only if it returns.` : `Nobody reported a second without a picture${unknown ? ", in the time that is known" : ""}.`,
       dropped && `The origin dropped ${lengthOf(dropped)} of the source.`,
       dark && "A time is listed if at least 0.1% of it had none. Viewers report a lost second 8 s or more after it was due.",
       more && `The list leaves out ${plural(more, "smaller loss", "smaller losses")}.`,

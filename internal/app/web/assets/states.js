@@ -70,7 +70,7 @@ export function withCountdown(words, status, countdown) {
  */
 export function describe(status, picture, { recentGap, blankS }) {
   if (!status) return WORDS.unanswered;
-  if (status.state === "ended" && status.programme?.end_unsure) return { ...WORDS.ended, detail: "One of the organisers' computers does not answer, so that is not sure. If the show goes on, it starts here again by itself." };
+  if (status.state === "ended" && status.programme?.end_unsure) return { ...WORDS.ended, detail: "Word from the organisers does not get through, so that is not sure. If the show goes on, it starts here again by itself." };
   if (status.state === "ended") return status.counters.chunks ? WORDS.ended : WORDS.missed;
   if (status.state === "refused" || status.warnings.some(({ code }) => code === "outdated")) return WORDS.refused;
   if (!picture.decodable && !picture.showing) return WORDS.undecodable;

@@ -1,0 +1,37 @@
+# The counts say what they lack
+
+## A viewer with a place is not a viewer with a picture
+
+Viewers count themselves as watching while the source is idle. The report charted them so through a blackout, and gave their devices a share of the time watched. The console showed each in two figures.
+
+Making viewers count themselves as behind would have raised warnings about their lines before every show. The origin knows that it has no picture, so it now moves them itself.
+In the report they are a named part of `behind`, and not a fifth figure, so that the four documented figures still add up to the audience.
+
+## An outage is told on return
+
+A count is of use for 5 s. A viewer whose line was down for 60 s therefore reported about 8 s.
+
+| Option | Result |
+| --- | --- |
+| Hold all losses back while nobody answers | The console would show no loss when the origin's upload is what fails. |
+| Tell everything again on return | A line that fails one way would count twice. |
+| **Mark the losses, tell them again, and subtract the marked ones that arrived** | Chosen. In the test of 60 s, the sum is within 2 s of the truth in either picture, whether the line fails one way or both. |
+
+The origin keeps one number for this, and nothing about any viewer. Marks of a viewer that never returns make a later outage count less, so the sum stays a lower bound.
+A viewer that hears nothing also counts a break or a pause as lost. So it tells again no more than the chunk numbers that it skipped, and nothing if the run or the last end has changed.
+A computer that slept tells nothing, since nobody was watching.
+
+The mark took three bytes that three counts did not need, so no message grew.
+
+## People under the wrong picture
+
+Viewers' clocks differ by up to a round trip. One second can so count both those about to leave the small picture and those who have just come: once 13, where there were at most 8.
+A field for "I have just changed" would give a strict bound, but a question to the origin has no room for it. The console instead gives the largest change since the second before as a margin.
+That is exact for one wave of changes, and too small if as many change in each direction for seconds on end.
+
+## Causes that the console had not seen
+
+- "Viewers see it now" was said by an origin whose line was cut. It cannot tell that from a dead partner, so it now says whom it has reached.
+- An origin that stood by reported its own change of telescope, which no viewer had.
+- Seconds that the origin never had were put down to its line, since viewers report them as lost.
+- "UDP not reached" meant only that no stranger had tested the port. A small audience has no stranger.
