@@ -275,7 +275,7 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted == 0, health.Warning{
 		Code: "keeper-cannot-hand-over", Severity: health.Notice,
-		Text:   "Too few other keepers have room for what this one wants to hand over, so it still keeps that.",
+		Text:   "Too few other keepers answer and have room for what this one wants to hand over, so it still keeps that.",
 		Advice: "Leave it running: it goes on trying.",
 	})
 }

@@ -528,7 +528,7 @@ export const sentences = {
   "This keeper has data that is not in its list of the archive.": "لدى هذا الحافظ بيانات ليست في قائمته للأرشيف.",
   "Too few other keepers take that data, so it still keeps it.": "لا يقبل تلك البيانات عدد كافٍ من الحافظين الآخرين، لذا ما زال يحفظها.",
   "Otherwise stop the keeper, and keep its folder.": "وإلا فأوقف الحافظ واحتفظ بمجلده.",
-  "Too few other keepers have room for what this one wants to hand over, so it still keeps that.": "لا يملك عدد كافٍ من الحافظين الآخرين مساحة لما يريد هذا الحافظ تسليمه، لذا ما زال يحفظه.",
+  "Too few other keepers answer and have room for what this one wants to hand over, so it still keeps that.": "لا يوجد عدد كافٍ من الحافظين الآخرين الذين يستجيبون ولديهم مساحة لما يريد هذا الحافظ تسليمه، لذا ما زال يحفظه.",
   "Leave it running: it goes on trying.": "اتركه يعمل: فهو يواصل المحاولة.",
   "If a station's last `umbra archive add` failed, have it run again.": "إذا فشل آخر أمر `umbra archive add` في إحدى المحطات، فاطلب تشغيله من جديد.",
   "The archive cannot start: {}": "يتعذر بدء الأرشيف: {}",

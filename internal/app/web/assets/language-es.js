@@ -525,7 +525,7 @@ export const sentences = {
   "This keeper has data that is not in its list of the archive.": "Este custodio tiene datos que no están en su lista del archivo.",
   "Too few other keepers take that data, so it still keeps it.": "Muy pocos custodios aceptan esos datos, así que los sigue guardando.",
   "Otherwise stop the keeper, and keep its folder.": "Si no, detén el custodio y conserva su carpeta.",
-  "Too few other keepers have room for what this one wants to hand over, so it still keeps that.": "Muy pocos custodios tienen sitio para lo que este quiere entregar, así que lo sigue guardando.",
+  "Too few other keepers answer and have room for what this one wants to hand over, so it still keeps that.": "Muy pocos custodios responden y tienen sitio para lo que este quiere entregar, así que lo sigue guardando.",
   "Leave it running: it goes on trying.": "Déjalo en marcha: sigue intentándolo.",
   "If a station's last `umbra archive add` failed, have it run again.": "Si el último `umbra archive add` de una estación falló, pide que lo repitan.",
   "The archive cannot start: {}": "El archivo no puede iniciarse: {}",

@@ -525,7 +525,7 @@ export const sentences = {
   "This keeper has data that is not in its list of the archive.": "Ce gardien a des données qui ne figurent pas dans sa liste des archives.",
   "Too few other keepers take that data, so it still keeps it.": "Trop peu d’autres gardiens acceptent ces données, il les garde donc encore.",
   "Otherwise stop the keeper, and keep its folder.": "Sinon, arrêtez le gardien et conservez son dossier.",
-  "Too few other keepers have room for what this one wants to hand over, so it still keeps that.": "Trop peu d’autres gardiens ont de la place pour ce que celui-ci veut remettre, il le garde donc encore.",
+  "Too few other keepers answer and have room for what this one wants to hand over, so it still keeps that.": "Trop peu d’autres gardiens répondent et ont de la place pour ce que celui-ci veut remettre, il le garde donc encore.",
   "Leave it running: it goes on trying.": "Laissez-le en marche : il continue d’essayer.",
   "If a station's last `umbra archive add` failed, have it run again.": "Si le dernier `umbra archive add` d’une station a échoué, faites-le relancer.",
   "The archive cannot start: {}": "Les archives ne peuvent pas démarrer : {}",
