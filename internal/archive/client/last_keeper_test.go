@@ -95,6 +95,29 @@ func TestTwoKeepersTogetherCannotLeaveAFileOutOfAListWithAFilter(t *testing.T) {
 	}
 }
 
+func TestAFilteredListReadsOnlyTheStartOfALargeArchivesLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLibrarians(t)
+		for size := 0; size < 2*maxFilterProofBytes; {
+			e := &catalogue.Entry{Telescope: "west", Shelves: []catalogue.Shelf{{}}}
+			for i := range 100 {
+				e.Files = append(e.Files, catalogue.File{Name: fmt.Sprint(strings.Repeat("folder/", 120), len(l.signed), "-", i)})
+			}
+			size += len(l.sign(e)[0])
+		}
+		l.sign(&catalogue.Entry{Telescope: "west", Shelves: []catalogue.Shelf{{}}, Files: []catalogue.File{{Name: "last"}}})
+		l.addKeeper(len(l.signed), nil)
+		l.addKeeper(len(l.signed), nil)
+		reader := l.reader()
+		reader.Timeout = time.Minute
+		items, err := List(t.Context(), reader, catalogue.Filter{Name: "last"})
+		// Peers with no gossip never say that they are up to date, which is the plain ErrMayBeShort.
+		if read := reader.logs.size(); len(items) != 1 || errors.Is(err, errUnproven) || read < maxFilterProofBytes || read > maxFilterProofBytes+2*rpc.PageBytes {
+			t.Errorf("the list has %d files after %d bytes of the logs (%v)", len(items), read, err)
+		}
+	})
+}
+
 func TestTwoKeepersTogetherCannotLeaveAFileOffAPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrarians(t)

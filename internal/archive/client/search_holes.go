@@ -56,12 +56,12 @@ func (s *search) doubtAgreement(ctx context.Context) {
 	ctx, cancel := task.WithTimeout(ctx, cmp.Or(s.Timeout, searchTimeout))
 	defer cancel()
 	s.followLogs(&s.logs)
+	// Only the logs in doubt count, or a liar could use the limit up with the show's entries.
+	tooLarge := func() bool { return s.logs.sizeOf(holes) >= maxFilterProofBytes }
 	for _, keeper := range s.progress.heard {
-		if agreed.Ahead(s.progress.agreed) {
-			s.readLogs(ctx, keeper.Contact, &s.logs, maxFilterProofBytes)
-		}
+		s.readLogs(ctx, keeper.Contact, &s.logs, func() bool { return agreed.Ahead(s.progress.agreed) && !tooLarge() })
 	}
-	if s.logs.size() >= maxFilterProofBytes {
+	if tooLarge() {
 		s.progress.trust(agreed)
 	} else {
 		s.unproven = agreed

@@ -30,6 +30,7 @@ type logCopy struct {
 	mu      sync.Mutex
 	entries map[catalogue.Position]copiedEntry
 	bytes   int
+	byLog   map[uint64]int // the same bytes
 }
 
 type copiedEntry struct {
@@ -41,11 +42,12 @@ func (c *logCopy) add(signed catalogue.Signed, e *catalogue.Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.entries == nil {
-		c.entries = map[catalogue.Position]copiedEntry{}
+		c.entries, c.byLog = map[catalogue.Position]copiedEntry{}, map[uint64]int{}
 	}
 	if c.entries[signed.Position()].Entry == nil && c.bytes < maxProofBytes {
 		c.entries[signed.Position()] = copiedEntry{signed, e}
 		c.bytes += len(signed)
+		c.byLog[signed.Position().Run] += len(signed)
 	}
 }
 
@@ -62,10 +64,20 @@ func (c *logCopy) size() int {
 	return c.bytes
 }
 
+// sizeOf is size for some of the logs.
+func (c *logCopy) sizeOf(logs catalogue.Heads) (bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for log := range logs {
+		bytes += c.byLog[log]
+	}
+	return bytes
+}
+
 func (c *logCopy) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.entries, c.bytes = nil, 0
+	c.entries, c.byLog, c.bytes = nil, nil, 0
 }
 
 // confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
@@ -91,7 +103,7 @@ func (s *search) confirm(ctx context.Context) error {
 	reading, cancel := task.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, c := range s.progress.unconfirmed() {
-		s.readLogs(reading, c, copied, maxProofBytes)
+		s.readLogs(reading, c, copied, func() bool { return true })
 	}
 	if s.origin != nil {
 		s.reread(ctx, *s.origin)
@@ -130,9 +142,9 @@ func (s *search) reread(ctx context.Context, from rpc.Contact) {
 	s.readAll(ctx, from) // if it fails, the list stays unconfirmed
 }
 
-// readLogs reads a keeper's entries with no filter, for as long as they leave no hole, until the copy has limit bytes.
-func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy, limit int) {
-	for !s.isConfirmed() && copied.size() < limit {
+// readLogs reads a keeper's entries with no filter, for as long as they leave no hole and more is wanted.
+func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy, wanted func() bool) {
+	for !s.isConfirmed() && copied.size() < maxProofBytes && wanted() {
 		before := s.progress.agreed
 		request := rpc.SearchRequest{From: before, Known: s.checkpoints.Serials()}
 		reply, err := rpc.Search.CallWhenFree(ctx, s.Endpoint, from, request, busyTimeout/2)
