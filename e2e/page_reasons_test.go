@@ -93,10 +93,10 @@ func TestAFastLineIsNotCalledSlowAfterSavingData(t *testing.T) {
 			p.waitText("quality-notice", "picture")
 			p.click("#save-data")
 			p.waitText("quality-notice", "you chose to save data")
-			eval[bool](p, `(notice => !new MutationObserver(() => (self.said += notice.textContent)).observe(notice, {childList: true}))(document.getElementById("quality-notice"))`)
+			eval[bool](p, `self.said = "", (notice => !new MutationObserver(() => (self.said += notice.textContent)).observe(notice, {childList: true}))(document.getElementById("quality-notice"))`)
 			p.click("#save-data")
 			p.waitText("quality-notice", "the full picture") // it has that, or is changing to it
-			if said := eval[string](p, "self.said"); strings.Contains(said, "too slow") {
+			if said := eval[string](p, "self.said"); strings.Contains(said, "too slow") || !strings.HasPrefix(said, "Changing") && !strings.HasPrefix(said, "This is the full") {
 				t.Errorf("the page said %q", said)
 			}
 		})

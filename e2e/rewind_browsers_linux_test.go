@@ -153,8 +153,11 @@ func (w *watcher) returnToLive(what string) glance {
 	return w.within(returnWithin, "returning to live "+what, glance.isLive)
 }
 
-// It runs beside no other test, since a page that is starved of processor time starts a new decoder.
+// With UMBRA_LARGE_TESTS set, it is timed, and runs beside no other test.
 func TestPagesGoBackAndReturnInEveryBrowser(t *testing.T) {
+	if !onQuietMachine {
+		t.Parallel()
+	}
 	for _, program := range []string{browser.Chromium, browser.Firefox} {
 		for _, page := range []string{"program", "site"} {
 			t.Run(program+"/"+page, func(t *testing.T) { goBackAndReturn(t, program, page) })
@@ -235,4 +238,35 @@ func goBackAndReturn(t *testing.T, program, page string) {
 		}
 	}
 	w.returnToLive("after a pause")
+}
+
+func TestAPageThatLooksBackHasSoundAndGoesOnFeedingItsChild(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--upload", oneSlot, "--small", "off")
+	publishClock(t, origin.RTMPURL, "-preset", "ultrafast")
+	p := openPage(t, serveSite(t, origin.Link).HTTP)
+	p.waitFresh("opening the page")
+	child := startViewer(t, origin.Link, "--max-upload", "100kbps")
+	child.waitState("live")
+	p.waitUntil(`document.getElementById("timeline")?.min < -13`)
+	p.click("#mute")
+	var before, now struct {
+		Parent   string
+		Depth    int
+		Counters struct{ Chunks, Gaps int }
+	}
+	child.getJSON("/status", &before)
+	hasSound := func() bool { return eval[float64](p, "%s", loudness) > 0.05 }
+
+	p.click("#go-back")
+	eventually(t, "the child to play on while its parent hears the past", func() bool {
+		child.getJSON("/status", &now)
+		return now.Counters.Chunks > before.Counters.Chunks+5 && p.text("state") == "Not live" && hasSound()
+	})
+	p.click("#go-live")
+	p.waitFresh("the return")
+	eventually(t, "the live sound", hasSound)
+	if child.getJSON("/status", &now); now.Depth != 2 || now.Parent != before.Parent || now.Counters.Gaps != before.Counters.Gaps {
+		t.Errorf("the child was %+v, and is %+v", before, now)
+	}
 }

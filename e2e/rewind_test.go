@@ -254,3 +254,19 @@ func TestAPhoneGoesBackInAFrameByTouch(t *testing.T) {
 	tap("go-live", 0.5)
 	says("En direct")
 }
+
+func TestAPauseEndsAtLiveIfNothingIsKept(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	// The program lists nothing, as on a full drive.
+	p := openPrepared(t, startViewer(t, origin.Link).HTTP, `{ const real = fetch;
+		window.fetch = (url, ...rest) => url === "/past/played" ? Promise.resolve(Response.json([])) : real(url, ...rest) }`)
+	p.waitFresh("opening the page")
+	p.waitUntil(`document.getElementById("timeline")`)
+	p.press(" ")
+	p.waitText("state", "Paused")
+	time.Sleep(3 * time.Second)
+	p.press(" ")
+	p.waitFresh("the pause")
+}

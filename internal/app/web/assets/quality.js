@@ -14,9 +14,12 @@ const WHY_SMALL = {
 
 /** How long the page says why the switch has not worked. */
 const REFUSAL_MS = 8000;
+/** After the user has stopped saving data, umbra needs this long to find out whether there is a place, and whether the line carries it. */
+const TRYING_MS = 6000;
 
 const button = find("save-data", HTMLButtonElement);
 let refusal = { text: "", atMs: -Infinity };
+let savedAtMs = -Infinity;
 
 /**
  * A status speaks of the full picture. This returns it for the one on the screen.
@@ -42,7 +45,8 @@ export function showQuality(showing) {
 
 /** @param {Omit<Showing, "lag_s">} showing */
 function notice({ why, state, small_offered, saves_data }) {
-  if (why) return WHY_SMALL[why];
+  if (saves_data) savedAtMs = performance.now();
+  if (why) return WHY_SMALL[!saves_data && performance.now() - savedAtMs < TRYING_MS ? "changing" : why];
   if (state !== "live") return "";
   if (!small_offered) return "This broadcast has no small picture.";
   return saves_data ? "Changing to the small picture." : "This is the full picture.";

@@ -186,7 +186,10 @@ export class Rewind {
     const atMs = this.#live.sourceTimeMs;
     if (this.#mode !== "live" || !this.#live.paused || !atMs || document.hidden) return;
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#mode === "live" && this.#live.paused && this.#showPast(atMs, true), SHORT_PAUSE_MS);
+    const timer = this.#timer = setTimeout(async () => {
+      // With no room for a store, the pause ends at live.
+      if (await this.#past.hasPlayed(atMs) && timer === this.#timer && this.#mode === "live" && this.#live.paused) this.#showPast(atMs, true);
+    }, SHORT_PAUSE_MS);
   }
 
   #followAddress() {

@@ -84,9 +84,19 @@ export class Past {
     return this.#archived.trouble;
   }
 
-  /** @param {number} [freshMs] a list that is newer than this is kept */
-  readPlayed(freshMs) {
-    return this.#played.read(freshMs);
+  readPlayed() {
+    return this.#played.read();
+  }
+
+  /** Whether the viewer's own store can show a moment. @param {number} atMs */
+  async hasPlayed(atMs) {
+    await this.#played.read();
+    return !!this.#playedKeyframeFor(atMs);
+  }
+
+  /** The newest chunk stands for all the time since. @param {number} atMs */
+  #playedKeyframeFor(atMs) {
+    return this.#played.keyframeFor(Math.min(atMs, this.#played.seconds.at(-1)?.timeMs ?? atMs));
   }
 
   /** Learns where the show begins. */
@@ -98,7 +108,7 @@ export class Past {
   async startFor(atMs) {
     const [played, archived] = [this.#played, this.#archived];
     await played.read();
-    const own = played.keyframeFor(Math.min(atMs, played.seconds.at(-1)?.timeMs ?? atMs));
+    const own = this.#playedKeyframeFor(atMs);
     if (own) return own;
     if (!played.seconds.length) await archived.read();
     else if (!archived.keyframeFor(atMs) && this.#hasKeepers()) await Promise.race([archived.read(), new Promise((late) => setTimeout(late, KEEPERS_AWAITED_MS))]);
