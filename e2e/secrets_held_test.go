@@ -1,18 +1,17 @@
 package e2e
 
 import (
-	"errors"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"umbra/internal/base/lacking"
 	"umbra/internal/net/ownaddr"
-	"umbra/lab/knownbug"
 )
 
 // fromAfar rewrites a URL so that this computer does not reach it through loopback.
@@ -129,27 +128,96 @@ func TestARollbackOnAComputerThatStaysOnBringsBackNoSecret(t *testing.T) {
 	expectNewSecrets(t, rolledBack, first.data, first.Token)
 }
 
-func TestASnapshotWhosePeersAreOffBringsBackNoSecretThatWasReplaced(t *testing.T) {
-	t.Parallel()
-	first := startOrigin(t, "--http", ":0")
-	replaceSecretsInACopy(t, first).stop()
-	var seen error
-	if takesToken(t, fromAfar(t, first.rebooted().startAgain().HTTP), first.Token) {
-		seen = errors.New("the token that was replaced works again")
-	}
-	knownbug.Open(t, "An origin whose computer restarts from a snapshot, or whose secrets were replaced on another computer, takes the old token and stream key if no peer answers within 2 s of its start.", seen)
+// awaitHadPeers returns once the origin's disk says that it has had a peer.
+func (n *node) awaitHadPeers() {
+	eventually(n.t, "the origin to record its peer", func() bool {
+		record, _ := os.ReadFile(filepath.Join(n.Data, "broadcast.json"))
+		return strings.Contains(string(record), "had_peers")
+	})
 }
 
-func TestARestartWithEveryKeeperOffNeedsNoOperator(t *testing.T) {
+func TestASnapshotWhosePeersAreOffBringsBackNoSecretThatWasReplaced(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort(t), "--rtmp", ":0")
-	keepers := startKeepers(t, origin, 3)
-	origin.waitForThreeKeepers()
-	origin.stop()
-	for _, keeper := range keepers {
-		keeper.kill()
+	for name, startPeer := range map[string]func(*testing.T, string, ...string) *node{"a keeper": startKeeper, "a viewer": startViewer} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first := startOrigin(t, "--listen", ownPort(t))
+			peer := startPeer(t, first.Link)
+			first.awaitHadPeers()
+			peer.kill()
+			replaceSecretsInACopy(t, first).stop()
+			snapshot := first.rebooted()
+			for _, when := range []string{"at once", "after a restart"} {
+				snapshot = snapshot.startAgain()
+				startViewer(t, first.Link).waitState("source-idle") // a newcomer knows no more than the disk
+				if snapshot.takesToken(first.Token) || !snapshot.takesToken(snapshot.Token) || !snapshot.warns("secrets-held") {
+					t.Fatalf("%s, the token that was replaced works again, or the printed one does not", when)
+				}
+				eventually(t, "an encoder with the old key to be refused", publish(t, snapshot.RTMPURL).exited)
+				snapshot.stop()
+			}
+		})
 	}
-	origin = origin.startAgain()
-	publish(t, fromAfar(t, origin.RTMPURL))
-	origin.waitState("live")
+}
+
+func TestASnapshotTakesNoViewerOfALaterRunForItsOwn(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, first.Link)
+	first.awaitHadPeers()
+	later := replaceSecretsInACopy(t, first).keepSecrets()
+	publish(t, later.RTMPURL)
+	viewer.waitState("live")
+	later.kill()
+	if first.rebooted().startAgain().takesToken(first.Token) {
+		t.Error("the token that was replaced works again")
+	}
+}
+
+func TestARestartNeedsTheOperatorOnlyIfNoEarlierPeerAnswers(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	token := origin.Token
+	if origin = origin.restart(); origin.Token != token || !origin.takesToken(token) {
+		t.Fatal("an origin that has never had a peer holds its token")
+	}
+	keeper, viewer := startKeeper(t, origin.Link), startViewer(t, origin.Link)
+	viewer.waitState("source-idle")
+	eventually(t, "the keeper", func() bool { return origin.originArchive().Keepers == 1 })
+	origin.awaitHadPeers()
+	keeper.kill()
+	origin.stop()
+	origin = origin.rebooted().startAgain()
+	eventually(t, "the viewer to answer for the token", func() bool { return origin.takesToken(token) })
+	publish(t, origin.RTMPURL)
+	viewer.waitState("live")
+
+	viewer.kill()
+	if origin = origin.restart(); !origin.warns("secrets-held") {
+		t.Fatal("with no peer, it holds nothing")
+	}
+	keeper.startAgain()
+	eventually(t, "the keeper to answer for the token", func() bool { return origin.takesToken(token) })
+}
+
+func TestTheOperatorKeepsEachTelescopesKeyByName(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--telescope", "east,ship")
+	first.stop()
+	folder := t.TempDir()
+	must(t, os.CopyFS(folder, os.DirFS(first.data)))
+	restored := first.startAgain("--data", folder)
+	restored.control("keep-telescope", `{"name":"east"}`, http.StatusBadRequest)
+	restored.keepSecrets()
+	eventually(t, "a telescope to be refused", publish(t, restored.Telescopes[1].RTMPURL).exited)
+	console := openConsole(restored)
+	console.waitText("held-telescopes", "east")
+	eval[bool](console, `document.querySelector("#held-telescopes button[value=east]").click() ?? true`)
+	console.waitTextGone("held-telescopes", "east")
+
+	restored.stop()
+	restored = restored.startAgain()
+	eventually(t, "the other telescope to be refused after a restart", publish(t, restored.Telescopes[1].RTMPURL).exited)
+	publish(t, restored.Telescopes[0].RTMPURL)
+	restored.waitState("live")
 }

@@ -12,6 +12,9 @@ import (
 // secretsKept is put into LostDiskFile, which is otherwise empty, once the origin's secrets are confirmed. A later restore empties it again.
 const secretsKept = "secrets kept\n"
 
+// openPoll is how often those who wait for the registrar look whether it has opened.
+const openPoll = 10 * time.Millisecond
+
 // SecretsMayBeOld reports whether an origin's data folder has only its key, or is a copy, and nobody has confirmed its secrets since.
 func SecretsMayBeOld(dataDir string) bool {
 	size, err := folderIn(dataDir).Size(registrar.LostDiskFile)
@@ -26,14 +29,27 @@ func (o *Origin) InformedBy() registrar.Informers {
 	return registrar.Informers{}
 }
 
+// awaitOpen reports whether the registrar has opened before ctx ended.
+func (o *Origin) awaitOpen(ctx context.Context) bool {
+	for o.registrar.Load() == nil && wait.For(ctx, openPoll) {
+	}
+	return ctx.Err() == nil
+}
+
 // AwaitLastWord is the registrar's. It also waits for that to open.
 func (o *Origin) AwaitLastWord(ctx context.Context, restored time.Time) bool {
-	for o.registrar.Load() == nil {
-		if !wait.For(ctx, askKeepersEvery) {
-			return false
-		}
-	}
-	return o.registrar.Load().AwaitLastWord(ctx, restored)
+	return o.awaitOpen(ctx) && o.registrar.Load().AwaitLastWord(ctx, restored)
+}
+
+// AwaitEarlierKeeper is the registrar's. It also waits for that to open.
+func (o *Origin) AwaitEarlierKeeper(ctx context.Context, before time.Time) bool {
+	return o.awaitOpen(ctx) && o.registrar.Load().AwaitEarlierKeeper(ctx, before)
+}
+
+// KnewPeers reports whether the disk knew a keeper or another origin at the start. It cannot tell until the archive is open.
+func (o *Origin) KnewPeers() (knew, open bool) {
+	r := o.registrar.Load()
+	return r != nil && r.KnewPeers(), r != nil
 }
 
 // HeardKnownPeers reports whether enough of the peers that the disk knew have answered since the start, or it knew none.

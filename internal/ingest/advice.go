@@ -100,8 +100,8 @@ func wrongKey(src source) health.Warning {
 
 func keyHeld(src source) health.Warning {
 	return health.Warning{Code: codeWrongKey, Severity: health.Critical,
-		Text:   fmt.Sprintf("An encoder (%s) has the stream key, and was refused because this origin cannot tell yet whether that key was replaced.", src),
-		Advice: "If it was not, choose \"Keep the old stream key\" on the console, and start the encoder again."}
+		Text:   fmt.Sprintf("An encoder (%s) has the right key, and was refused because this origin cannot tell yet whether that key was replaced or removed.", src),
+		Advice: "If it was not, keep that key under \"Only you can tell\" on the console, and start the encoder again."}
 }
 
 func connectionFailed(src source, why error) health.Warning {

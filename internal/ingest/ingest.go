@@ -81,6 +81,8 @@ type Config struct {
 	Key string
 	// Bars, if set, reports whether encoders are refused whatever key they show. It may wait, and is asked before the key is compared.
 	Bars func() bool
+	// Holds, if set, reports whether one telescope is refused though it shows its key.
+	Holds func(telescope string) bool
 	// CutOff, if set, takes chunks of the video that was still waiting when an encoder was hung up on. It must not block.
 	CutOff func(chunk []byte)
 	// Late, if set, takes a second from an input in reserve, for whose time the show has no picture. It must not block.
@@ -99,6 +101,7 @@ type Config struct {
 type Ingest struct {
 	*input   // the one that takes Config.Key
 	bars     func() bool
+	holds    func(telescope string) bool
 	health   *health.Set
 	rate     func() unit.Rate
 	switcher switcher
@@ -114,7 +117,7 @@ func New(cfg Config) *Ingest {
 	sw.late = cfg.Late
 	recorder, records := cfg.Sink.(Recorder)
 	sw.cutter = cutter{sink: cfg.Sink, atOnce: records, closed: func(chunkFacts) { sw.chunks.Add(1) }}
-	in.bars = cfg.Bars
+	in.bars, in.holds = cfg.Bars, cfg.Holds
 	in.input = in.newInput("", cfg.Key, cfg.Log)
 	in.input.recorder = recorder
 	sw.inputs.Store(&[]*input{in.input})

@@ -16,7 +16,7 @@ func (in *Ingest) admit(src source, showsKeyOf func(*input) bool) *input {
 	switch {
 	case found == nil:
 		in.health.RaiseFor(wrongKey(src), eventShownFor)
-	case barred:
+	case barred || in.holds != nil && in.holds(found.name):
 		in.health.RaiseFor(keyHeld(src), eventShownFor)
 		return nil
 	}

@@ -127,6 +127,7 @@ interface EncoderStatus {
 interface Telescope extends EncoderStatus {
   name: string;
   number: number;
+  key_held?: boolean;
   on_air: boolean;
   next: boolean;
   sending: boolean;

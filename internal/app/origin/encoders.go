@@ -38,7 +38,7 @@ func (o *origin) ingestURLs() ingestURLs {
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
-		Sink: o.source.newFeed(nil), CutOff: o.setAsideCutOff, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
+		Sink: o.source.newFeed(nil), CutOff: o.setAsideCutOff, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Holds: o.holdsTelescope, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
 		Late: o.offerQueued(),
 	})
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.ingest.SetPaired(p.Origin.Pair != nil) })

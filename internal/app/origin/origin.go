@@ -109,6 +109,8 @@ func (o *origin) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var announced <-chan struct{}
+	cfg.Emit, announced = o.emitOnceTold(cfg.Emit)
 	d, err := daemon.Open(cfg.Options, role, dir)
 	if err != nil {
 		return err
@@ -131,11 +133,13 @@ func (o *origin) run(ctx context.Context) error {
 	o.Go(o.small.Run)
 	o.EachSecond(o.watcher())
 	o.EachSecond(o.followWallClock)
+	o.EachSecond(o.notePeers)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
 	defer o.record.flush() // the node outlives the tasks
 	accounts := o.openAccounts()
 	urls := o.ingestURLs()
-	err = o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
+	err = o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes})
+	<-announced
 	return errors.Join(err, accounts.close(), o.leftovers.close())
 }
 
@@ -253,7 +257,7 @@ func (o *origin) route() {
 		s.Directing = o.director.Directing()
 		shown, _ := chunk.SplitNotes(o.notes())
 		s.Programme = tree.Programme(shown, o.Peer.Status().EndUnsure)
-		s.Telescopes, s.Senders = o.director.Telescopes(), o.senders.Senders()
+		s.Telescopes, s.Senders = o.telescopeStatuses(), o.senders.Senders()
 		s.Backup = o.pairReport(s.Origin.Pair, o.keep.Status().Origin.Paired)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})

@@ -24,13 +24,14 @@ type ownToken struct {
 func sha256Of(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 
 func (o *origin) makeOwnToken() {
-	if o.isOwnToken(o.hold.printed) { // from before it changed its seat
+	if o.isOwnToken(o.hold.printedToken()) { // from before it changed its seat
 		return
 	}
-	o.hold.printed = rand.Text()
+	token := rand.Text()
+	o.hold.printed.Store(token)
 	made := max(o.Hooks.Wall(time.Now()).UnixNano(), o.secrets.key.Load().Chosen.Token)
 	o.record.update(func(s *recordState) {
-		s.OwnTokens = bounded.Push(slices.Clone(s.OwnTokens), ownToken{sha256Of(o.hold.printed), made}, maxOwnTokens)
+		s.OwnTokens = bounded.Push(slices.Clone(s.OwnTokens), ownToken{sha256Of(token), made}, maxOwnTokens)
 	})
 }
 
@@ -48,8 +49,8 @@ func (o *origin) isOwnToken(token string) bool {
 
 // shownToken is the token to give the operator.
 func (o *origin) shownToken() string {
-	if o.isOwnToken(o.hold.printed) {
-		return o.hold.printed
+	if token := o.hold.printedToken(); o.isOwnToken(token) {
+		return token
 	}
 	return o.secrets.current().Token
 }

@@ -63,8 +63,15 @@ type recordState struct {
 	Backlog bool `json:"backlog,omitzero"`
 	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
-	// SecretsHeld says that nobody has confirmed the token and the stream key since the origin started from a copy.
+	// SecretsHeld says that nobody has confirmed the token and the stream key since a start on a disk that may be old.
 	SecretsHeld bool `json:"secrets_held,omitzero"`
+	// HeldAfterRestart says that nothing showed that disk to be a copy. HeldAfterEpoch is the last epoch that it knew of.
+	HeldAfterRestart bool   `json:"held_after_restart,omitzero"`
+	HeldAfterEpoch   uint32 `json:"held_after_epoch,omitzero"`
+	// HeldTelescopes are those whose keys nobody has confirmed, though the operator has confirmed the stream key.
+	HeldTelescopes []string `json:"held_telescopes,omitempty"`
+	// HadPeers says that a viewer, a server, a keeper or the other origin has ever been connected.
+	HadPeers bool `json:"had_peers,omitzero"`
 	// HeldSince is when that hold began. KeepersRead says that the archive has since got its history back from the keepers.
 	HeldSince   time.Time `json:"held_since,omitzero"`
 	KeepersRead bool      `json:"keepers_read,omitzero"`

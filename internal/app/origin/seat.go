@@ -20,7 +20,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := director.CheckRate("--stream", cfg.Rate, cfg.Upload); err != nil {
 		return err
 	}
-	for o := (&origin{cfg: cfg}); ; o = (&origin{cfg: cfg, isBackup: !o.isBackup, reseated: true, hold: secretHold{printed: o.hold.printed}}) {
+	for o := (&origin{cfg: cfg}); ; o = o.inOtherSeat() {
 		err := o.run(ctx)
 		if !errors.Is(err, errSeatTaken) || cfg.Stdin != nil { // that cannot be read twice
 			return err
@@ -29,6 +29,12 @@ func Run(ctx context.Context, cfg Config) error {
 			return nil
 		}
 	}
+}
+
+func (o *origin) inOtherSeat() *origin {
+	next := &origin{cfg: o.cfg, isBackup: !o.isBackup, reseated: true}
+	next.hold.printed.Store(o.hold.printedToken())
+	return next
 }
 
 // chooseSeat goes by the flag and the record. A copy's record may be the other origin's.

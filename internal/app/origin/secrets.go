@@ -50,7 +50,8 @@ func (o *origin) loadSecrets() error {
 	}
 	key := o.Key
 	key.Secrets = onDisk
-	key = withNoted(key, o.notedKey())
+	o.secrets.noted = o.readNote()
+	key = withNoted(key, o.secrets.noted.Key)
 	known := key.Secrets
 	s, path := new(secrets), filepath.Join(o.Dir.Path, secretsFile)
 	err = o.Dir.Load(secretsFile, s)

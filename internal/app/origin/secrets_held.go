@@ -6,172 +6,238 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/wait"
-	"umbra/internal/tree/decision"
 )
 
 const (
-	// askPeersFor is how long after any start callers wait for the origin to ask its peers whether the secrets were replaced.
-	// The stream must be back within 5 s, even if every peer is off.
+	// askPeersFor is how long after a restart the origin waits for its keepers, if a viewer has come back. The stream must be back within 5 s.
+	// If no earlier peer has answered by then, it tells the operator.
 	askPeersFor = 2 * time.Second
-	// askPeersForCopy takes its place at a start from a copy. Callers are then refused after it, and ffmpeg exits when it is refused.
-	askPeersForCopy = 10 * time.Second
-	// answerPoll is how often it looks for their answer meanwhile.
-	answerPoll = 10 * time.Millisecond
-	// releasePoll is how often an origin that holds its secrets looks after that.
-	releasePoll = 250 * time.Millisecond
+	// keepCallersFor is how long callers wait for the peers' answer. They are refused after it, and ffmpeg exits when it is refused.
+	keepCallersFor = 10 * time.Second
+	// answerPoll is how often the origin looks for that answer meanwhile, and releasePoll how often after that.
+	answerPoll, releasePoll = 10 * time.Millisecond, 250 * time.Millisecond
 )
 
-// secretHold guards an origin that starts from its key alone, or from a copy. Its token and stream key may have leaked and been
-// replaced since. So they work for nobody, until the other origin, the keepers or the operator have confirmed them.
+// secretHold guards each start but a broadcast's first. The disk may be old, and its token and stream key may have leaked and been
+// replaced since. So they work for nobody, until peers or the operator have confirmed them.
 // A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
-	on atomic.Bool
+	// These four say what the start found. copied says that the folder has only the key, or is known to be a copy.
+	copied, hadPeers bool
+	lastEpoch        uint32 // of the runs from before the hold
 	// vouched says that the operator had ended the archive's wait for its keepers before this start, so it cannot tell when they have answered.
 	vouched bool
-	// lastWord says that no keeper which is off can know of a later end or secret.
-	lastWord atomic.Bool
+
+	on              atomic.Bool
+	declared        atomic.Bool // the operator has been told, and the record says so
+	keepersAnswered atomic.Bool
 	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
 	keptByOperator atomic.Bool
 	// unsaved says that the hold is over, and that the disk does not say so yet.
 	unsaved atomic.Bool
+
+	deciding sync.Mutex // held while the hold is declared or ended
+	// telescopes are those whose keys were held when the operator ended the hold. The peers' answer releases them too.
+	telescopes []string
 	// printed is the token that was made for this process, if any.
-	printed string
-	// asked is closed once the peers have answered, or have had their time. A snapshot of a whole disk looks like a plain restart, so each start asks.
-	asked    <-chan struct{}
-	answered func() // closes asked
+	printed atomic.Value
+
+	// told is closed once it is known which token the operator needs, and asked once callers need wait no longer.
+	told, asked    <-chan struct{}
+	tell, answered func()
 }
+
+func (h *secretHold) printedToken() string {
+	token, _ := h.printed.Load().(string)
+	return token
+}
+
+// waitsForOperator is false in the moments after a restart in which the peers have yet to answer.
+func (h *secretHold) waitsForOperator() bool { return h.on.Load() && h.declared.Load() }
+
+// onCopy reports whether the folder is a copy for which nobody has answered.
+func (h *secretHold) onCopy() bool { return h.copied && h.on.Load() }
 
 var secretsHeld = health.Warning{
 	Code: "secrets-held", Severity: health.Degraded,
-	Text: "This origin started from a copy, so its token and stream key may have been replaced since. " +
-		"Until it hears from the other origin or its keepers, it refuses both, and every encoder.",
-	Advice: "If you have replaced neither since the copy was made, and removed no telescope, choose \"Keep the old stream key\" on the console. The token that was printed at this start works meanwhile.",
+	Text: "This origin's disk may be an old copy, so its token and stream key may have been replaced since. " +
+		"Until its earlier peers have answered, it refuses both, and every encoder.",
+	Advice: "Start its keepers or the other origin. Or, if you have replaced neither secret without this disk, choose \"Keep the old stream key\" on the console. " +
+		"The token that was printed at this start works meanwhile.",
+}
+
+// latch returns a channel, and a function that closes it.
+func latch() (<-chan struct{}, func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	return ctx.Done(), cancel
 }
 
 // holdOldSecrets must come before the archive opens, and before anybody can connect.
 func (o *origin) holdOldSecrets() {
-	asking, answered := context.WithCancel(context.Background())
-	o.hold.asked, o.hold.answered = asking.Done(), answered
+	h, last := &o.hold, o.record.current()
+	h.told, h.tell = latch()
+	h.asked, h.answered = latch()
 	o.Go(o.confirmSecrets)
-	last, copied := o.record.current(), !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path)
-	held := copied || last.SecretsHeld
-	o.hold.vouched = held && !copied && !last.KeepersRead
-	o.hold.on.Store(held)
-	o.Health.RaiseIf(held, secretsHeld)
+	newCopy := !o.FreshKey && archive.SecretsMayBeOld(o.Dir.Path)
+	h.copied = newCopy || last.SecretsHeld && !last.HeldAfterRestart
+	h.vouched = h.copied && !newCopy && !last.KeepersRead
+	h.hadPeers, h.lastEpoch = last.HadPeers || o.secrets.noted.HadPeers, max(last.lastEpoch(), o.secrets.noted.LastEpoch)
+	if last.SecretsHeld {
+		h.hadPeers, h.lastEpoch = true, last.HeldAfterEpoch // those who have come since know no more than this disk
+	}
+	h.on.Store(!o.FreshKey)
 	// A token of the copy's may have leaked like its other secrets.
 	if !o.reseated && (archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path)) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
 		o.forgetOwnTokens()
 	}
-	if held {
-		o.record.update(func(s *recordState) {
-			if !s.SecretsHeld || s.HeldSince.IsZero() {
-				s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
-			}
-			s.SecretsHeld, s.KeepersRead = true, s.KeepersRead && !copied
-		})
-		o.makeOwnToken()
+	if newCopy {
+		o.record.update(func(s *recordState) { s.KeepersRead = false })
+	}
+	if h.copied || last.SecretsHeld || o.FreshKey {
+		o.declareHold()
 	}
 }
 
-// releaseSecrets ends the hold, and then records that for later starts. Callers do not wait for the disk, which may hang.
-func (o *origin) releaseSecrets() error {
-	if o.hold.on.Load() {
-		o.hold.unsaved.Store(true)
-		o.hold.on.Store(false)
-		o.hold.answered()
+// declareHold tells the operator and later starts of the hold, unless it is over.
+func (o *origin) declareHold() {
+	h := &o.hold
+	h.deciding.Lock()
+	defer h.deciding.Unlock()
+	defer h.tell()
+	if !h.on.Load() || h.declared.Load() {
+		return
 	}
-	defer o.Health.Clear(secretsHeld.Code)
+	o.record.update(func(s *recordState) {
+		if !s.SecretsHeld || s.HeldSince.IsZero() {
+			s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
+		}
+		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, !h.copied, h.lastEpoch
+	})
+	o.makeOwnToken()
+	h.declared.Store(true)
+	o.Health.Raise(secretsHeld)
+}
+
+// emitOnceTold returns a daemon.Options.Emit whose first event has a token that works.
+func (o *origin) emitOnceTold(emit func(any)) (wrapped func(any), announced <-chan struct{}) {
+	announced, done := latch()
+	return func(event any) {
+		ready, isReady := event.(daemon.Ready)
+		if !isReady {
+			<-announced
+			emit(event)
+			return
+		}
+		go func() {
+			defer done()
+			<-o.hold.told
+			ready.Token = o.shownToken()
+			emit(ready)
+		}()
+	}, announced
+}
+
+// endHold lets callers in. Only the peers answer for the telescopes too.
+func (o *origin) endHold(byOperator bool) {
+	h := &o.hold
+	h.deciding.Lock()
+	defer h.deciding.Unlock()
+	if !byOperator && len(h.telescopes) > 0 {
+		o.releaseTelescopes(h.telescopes...)
+	}
+	if !h.on.Load() {
+		return
+	}
+	if byOperator {
+		h.keptByOperator.Store(true)
+		h.telescopes = o.holdTelescopes()
+		o.warnOfHeldTelescopes(o.heldTelescopes())
+	}
+	h.unsaved.Store(h.declared.Load())
+	h.on.Store(false)
+	h.answered()
+	h.tell()
+	o.Health.Clear(secretsHeld.Code)
+}
+
+// saveEndOfHold records that for later starts. Callers do not wait for the disk, which may hang.
+func (o *origin) saveEndOfHold() error {
 	if !o.hold.unsaved.Load() {
 		return nil
 	}
-	if err := o.keep.KeepSecrets(); err != nil && !o.hold.vouched { // an archive that is vouched for has nothing to record
+	if err := o.keep.KeepSecrets(); err != nil && o.hold.copied && !o.hold.vouched { // an archive that is vouched for has nothing to record
 		return fmt.Errorf("the secrets are in use, but %w yet, so a restart would hold them again: %w", httpapi.ErrNotSaved, err)
 	}
-	o.record.update(func(s *recordState) { s.SecretsHeld, s.HeldSince, s.KeepersRead = false, time.Time{}, false })
+	o.record.update(func(s *recordState) {
+		s.SecretsHeld, s.HeldSince, s.KeepersRead, s.HeldAfterRestart, s.HeldAfterEpoch = false, time.Time{}, false, false, 0
+	})
 	o.record.awaitWrite()
 	o.hold.unsaved.Store(false)
 	return nil
 }
 
-// confirmSecrets lets callers in as the peers answer. What those know is put in force first.
+// confirmSecrets ends the hold once the peers have answered. What those know is put in force first.
 func (o *origin) confirmSecrets(ctx context.Context) error {
-	patience := askPeersFor
-	if o.hold.on.Load() {
-		patience = askPeersForCopy
-		var seeking sync.WaitGroup
-		defer seeking.Wait()
-		held, released := context.WithCancel(ctx)
-		defer released()
-		restored := o.record.current().HeldSince
-		seeking.Go(func() { o.hold.lastWord.Store(o.keep.AwaitLastWord(held, restored)) })
+	h, began := &o.hold, time.Now()
+	defer h.tell()
+	defer h.answered()
+	defer context.AfterFunc(ctx, func() { h.tell(); h.answered() })() // the loop may hang with the disk
+	defer time.AfterFunc(keepCallersFor, h.answered).Stop()
+	if !h.on.Load() && !h.keptByOperator.Load() {
+		return nil
 	}
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for asking.Err() == nil && !o.hasHeardPeers() && !o.hold.unsaved.Load() {
-		wait.For(asking, answerPoll)
-	}
-	context.AfterFunc(asking, o.hold.answered) // the next step may hang with the disk
-	o.applyAnswers()
-	o.hold.answered()
-	for (o.hold.on.Load() || o.hold.unsaved.Load()) && wait.For(ctx, releasePoll) {
-		o.applyAnswers()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	heldSince := o.record.current().HeldSince
+	asking.Go(func() { o.askKeepers(ctx, heldSince) })
+
+	for confirmed := false; !confirmed || h.unsaved.Load(); {
+		poll, patient := answerPoll, time.Since(began) < askPeersFor
+		if time.Since(began) > keepCallersFor {
+			poll = releasePoll
+		}
+		if h.onCopy() && !h.vouched && o.keep.InformedBy().Keepers && !o.record.current().KeepersRead {
+			o.record.update(func(s *recordState) { s.KeepersRead = s.SecretsHeld })
+		}
+		if confirmed = confirmed || o.peersHaveConfirmed(patient); confirmed {
+			o.catchUpBriefly(began)
+			o.endHold(false)
+		} else if !patient {
+			o.declareHold()
+		}
+		o.saveEndOfHold() // if this fails, the next round tries again
+		if !wait.For(ctx, poll) {
+			break
+		}
 	}
 	return nil
 }
 
-func (o *origin) hasHeardPeers() bool {
-	if o.hold.on.Load() {
-		return o.peersHaveConfirmed()
+// catchUpBriefly puts the peers' decisions in force. That may hang with the disk, for which only a copy waits to the end.
+func (o *origin) catchUpBriefly(began time.Time) {
+	caughtUp, done := latch()
+	go func() {
+		defer done()
+		o.director.CatchUp()
+	}()
+	var late <-chan time.Time
+	if !o.hold.copied {
+		late = time.After(max(askPeersFor-time.Since(began), releasePoll))
 	}
-	return o.FreshKey || o.keep.HeardKnownPeers() || o.director.AgreesWithOther()
-}
-
-// peersHaveConfirmed does not count the operator's vouching for the archive at either origin, which says nothing about secrets.
-func (o *origin) peersHaveConfirmed() bool {
-	by, other := o.keep.InformedBy(), o.director.Decisions().Get(holdKey(!o.isBackup)).Value
-	if by.Other && other == heldThoughVouched { // the archive may have taken that origin's word in place of the keepers'
-		return false
-	}
-	return by.Other && other == "" || by.Keepers && o.hold.lastWord.Load() && !o.hold.vouched
-}
-
-// holdKey has a value while the origin that it names holds its secrets.
-func holdKey(backup bool) decision.Key { return decision.KeyOf("hold", strconv.FormatBool(backup)) }
-
-// The values of holdKey say whether that origin's archive still waits for its keepers.
-const heldAndWaiting, heldThoughVouched = "waiting", "vouched"
-
-// tellOfHold keeps this origin's holdKey up to date.
-func (o *origin) tellOfHold() {
-	set, key, value := o.director.Decisions(), holdKey(o.isBackup), heldAndWaiting
-	switch {
-	case !o.hold.on.Load():
-		value = ""
-	case o.hold.vouched || o.keep.InformedBy().Operator:
-		value = heldThoughVouched
-	}
-	if set.Get(key).Value != value {
-		o.director.Merge(set.Next(0, key, value))
-	}
-}
-
-func (o *origin) applyAnswers() {
-	if o.hold.on.Load() && !o.hold.vouched && o.keep.InformedBy().Keepers && !o.record.current().KeepersRead {
-		o.record.update(func(s *recordState) { s.KeepersRead = s.SecretsHeld })
-	}
-	informed := o.peersHaveConfirmed()
-	o.director.CatchUp()
-	if informed || o.hold.unsaved.Load() {
-		o.releaseSecrets() // if this fails, the next call tries again
+	select {
+	case <-caughtUp:
+	case <-late:
 	}
 }
 
@@ -181,20 +247,20 @@ func (h *secretHold) bars() bool {
 	return h.on.Load()
 }
 
-// awaitRelease reports whether the hold is over. It is false only if ctx has ended.
+// awaitRelease reports whether a copy's hold is over. It is false only if ctx has ended.
 func (h *secretHold) awaitRelease(ctx context.Context) bool {
-	for h.on.Load() && wait.For(ctx, answerPoll) {
+	for h.onCopy() && wait.For(ctx, answerPoll) {
 	}
 	return ctx.Err() == nil
 }
 
-// skipWhileHeld throws away an MPEG-TS stream until the hold is over, and returns the rest.
+// skipWhileHeld throws away an MPEG-TS stream until a copy's hold is over, and returns the rest.
 func (h *secretHold) skipWhileHeld(ctx context.Context, stream io.Reader) io.Reader {
 	const packetBytes = 188
 	last := make(chan []byte, 1)
 	go func() { // nothing can interrupt a read of the standard input
 		packet, n := make([]byte, packetBytes), 0
-		for err := error(nil); err == nil && h.on.Load() && ctx.Err() == nil; {
+		for err := error(nil); err == nil && h.onCopy() && ctx.Err() == nil; {
 			n, err = io.ReadFull(stream, packet)
 		}
 		last <- packet[:n]
@@ -212,8 +278,8 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 	token := httpapi.TokenOf(r)
 	isValid := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil || o.isOwnToken(token) }
 	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
-	// One that was printed since the restore is no copy's, and the operator needs it to end the hold.
-	if isValid() && (o.isOwnToken(token) && (o.hold.on.Load() || token == o.hold.printed) || !o.hold.bars()) && isValid() {
+	// One that was printed since the hold began is no copy's, and the operator needs it to end the hold.
+	if isValid() && (o.isOwnToken(token) && (o.hold.waitsForOperator() || token == o.hold.printedToken()) || !o.hold.bars()) && isValid() {
 		return nil
 	}
 	return httpapi.NoToken
@@ -222,10 +288,9 @@ func (o *origin) guard(r *http.Request) *httpapi.Refusal {
 // routeVouching adds the controls by which the operator answers for what no peer can.
 func (o *origin) routeVouching() {
 	httpapi.Direct(o.Web, "keep-secrets", func(httpapi.Call, struct{}) error {
-		if o.hold.on.Load() {
-			o.hold.keptByOperator.Store(true)
-		}
-		return o.releaseSecrets()
+		o.endHold(true)
+		return o.saveEndOfHold()
 	})
+	httpapi.Direct(o.Web, "keep-telescope", o.keepTelescope)
 	httpapi.Direct(o.Web, "vouch", func(httpapi.Call, struct{}) error { return o.keep.Vouch() })
 }

@@ -14,8 +14,32 @@ import (
 	"umbra/internal/base/health"
 )
 
-// notePurpose also gives the version of the note, which is the key's record in JSON, sealed and without its seed.
+// notePurpose also gives the version of the note, which is in JSON and sealed.
 const notePurpose = "umbra noted secrets 1"
+
+// note has the key's record without its seed.
+type note struct {
+	datadir.Key
+	runNote
+}
+
+// runNote is what the next start must know of this run, even if the disk takes no writes.
+type runNote struct {
+	HadPeers  bool   `json:"had_peers,omitzero"`
+	LastEpoch uint32 `json:"last_epoch,omitzero"`
+}
+
+func (o *origin) runNote() runNote {
+	s, earlier := o.record.current(), o.secrets.noted
+	return runNote{s.HadPeers || earlier.HadPeers, max(s.lastEpoch(), earlier.LastEpoch)}
+}
+
+// noteRun writes the note again if that has changed.
+func (o *origin) noteRun() {
+	if last := o.secrets.notedRun.Load(); last != nil && *last != o.runNote() {
+		o.noteSecrets()
+	}
+}
 
 func (o *origin) secretsNote() archive.Note {
 	cfg := o.ArchiveConfig()
@@ -26,11 +50,14 @@ func (o *origin) secretsNote() archive.Note {
 // noteSecrets must come before the data folder is written, since that may hang. If it fails, it returns when to try again.
 // The note is written before any secret is replaced too, so that it has its room if the folder fills up.
 func (o *origin) noteSecrets() (again <-chan time.Time) {
-	key := *o.secrets.key.Load()
+	o.secrets.noting.Lock()
+	defer o.secrets.noting.Unlock()
+	key, run := *o.secrets.key.Load(), o.runNote()
+	o.secrets.notedRun.Store(&run)
 	sealer, err := newSealer(key.Seed, notePurpose)
 	if err == nil {
 		key.Seed = nil
-		record, _ := json.Marshal(key) // origin.key has the same fields
+		record, _ := json.Marshal(note{key, run}) // origin.key has the same fields
 		err = o.secretsNote().Write(sealer.Seal(nil, nil, record, nil))
 	}
 	lacking := err != nil && len(key.Replaced) > 0
@@ -45,15 +72,15 @@ func (o *origin) noteSecrets() (again <-chan time.Time) {
 	return nil
 }
 
-// notedKey returns what the note has, or nothing if there is none or it is damaged.
-func (o *origin) notedKey() (noted datadir.Key) {
+// readNote returns what the note has, or nothing if there is none or it is damaged.
+func (o *origin) readNote() (noted note) {
 	sealer, err := newSealer(o.Key.Seed, notePurpose)
 	if err != nil {
 		return noted
 	}
 	record, err := sealer.Open(nil, nil, o.secretsNote().Load(), nil)
 	if err != nil || json.Unmarshal(record, &noted) != nil {
-		return datadir.Key{}
+		return note{}
 	}
 	return noted
 }

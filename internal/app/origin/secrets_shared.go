@@ -13,6 +13,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"umbra/internal/app/datadir"
@@ -37,12 +38,15 @@ func fieldsOf(key *datadir.Key) [2]secretField {
 
 // secretExchange has the secrets that are in use. Anybody may call current, and origin.applying guards the rest.
 type secretExchange struct {
-	key     atomic.Pointer[datadir.Key] // its Secrets are always set
-	derived secrets                     // those that follow from the seed, and need no decision
-	sealer  cipher.AEAD
-	unsaved chan struct{}
-	first   []func()  // the writes of this start
-	filed   []secrets // those that secretsFile had at the start, or has been given since; saveSecrets' own
+	key      atomic.Pointer[datadir.Key] // its Secrets are always set
+	derived  secrets                     // those that follow from the seed, and need no decision
+	sealer   cipher.AEAD
+	unsaved  chan struct{}
+	first    []func()                // the writes of this start
+	noted    note                    // as the start found it
+	noting   sync.Mutex              // held while the note is written
+	notedRun atomic.Pointer[runNote] // the last that was written
+	filed    []secrets               // those that secretsFile had at the start, or has been given since; saveSecrets' own
 }
 
 // open takes the key with this start's secrets.
@@ -136,7 +140,7 @@ func (o *origin) applySecrets() {
 	}
 	if after.Token != before.Token {
 		o.source.hangUp()
-		if !o.hold.on.Load() && !o.hold.keptByOperator.Swap(false) {
+		if !o.hold.waitsForOperator() && !o.hold.keptByOperator.Swap(false) {
 			o.forgetOwnTokens()
 		}
 	}

@@ -3,6 +3,7 @@ package registrar
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,28 @@ func (r *Registrar) AwaitLastWord(ctx context.Context, restored time.Time) bool 
 		}
 		if enough(r.callUntil(ctx, keepers, hasStayed, enough), nil) {
 			return true
+		}
+	}
+	return false
+}
+
+// KnewPeers reports whether the disk knew a keeper or another origin at the start.
+func (r *Registrar) KnewPeers() bool { return len(r.diskCheck.Keepers) > 0 || r.partner.earlier }
+
+// AwaitEarlierKeeper returns once the origin has read a keeper that its disk knew at the start, and that was one before a time, unless that is zero.
+// It reports false if ctx ends first.
+func (r *Registrar) AwaitEarlierKeeper(ctx context.Context, before time.Time) bool {
+	for ok := true; ok; ok = task.Sleep(ctx, min(r.Tick/100+r.Now()/20, r.Tick/6)) {
+		earlier := placement.Only(r.lastHeard(), func(k *placement.Keeper) bool { return slices.Contains(r.diskCheck.Keepers, k.Key) })
+		if !before.IsZero() {
+			earlier = r.keepersAt(earlier, r.nodeTime(catalogue.Nanos(before)))
+		}
+		if slices.ContainsFunc(earlier, r.diskCheck.hasReadEarlier) {
+			return true
+		}
+		if r.caughtUpInTerm() { // until then catchUp asks them all
+			back := placement.Only(earlier, func(k *placement.Keeper) bool { return k.Silence < r.Now() })
+			r.exchangeWith(ctx, task.Sample(r.Env, back, 1))
 		}
 	}
 	return false

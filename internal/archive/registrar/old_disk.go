@@ -48,6 +48,7 @@ type diskCheck struct {
 	mu      sync.Mutex
 	pending bool
 	read    map[identity.Key]bool
+	earlier []identity.Key // those of Keepers that have been read, also since the check has ended
 }
 
 // beginDiskCheck must come before the registrar runs. A disk with no history is left to recoverHistory.
@@ -113,6 +114,15 @@ func (c *diskCheck) noteRead(keeper identity.Key) {
 	if c.pending {
 		c.read[keeper] = true
 	}
+	if slices.Contains(c.Keepers, keeper) && !slices.Contains(c.earlier, keeper) {
+		c.earlier = append(c.earlier, keeper)
+	}
+}
+
+func (c *diskCheck) hasReadEarlier(k *placement.Keeper) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.earlier, k.Key)
 }
 
 func (c *diskCheck) hasRead(keeper identity.Key) bool {

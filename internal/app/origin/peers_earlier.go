@@ -1,0 +1,88 @@
+package origin
+
+// Who can answer for an origin's disk after a start. A snapshot of a whole disk looks like a plain restart, so each start asks.
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/decision"
+)
+
+// notePeers records that the origin has had a peer, and so that a later start has somebody to ask.
+func (o *origin) notePeers(_ context.Context, p peer.Status) {
+	met := len(p.Children) > 0 || p.Origin.Pair != nil && p.Origin.Pair.Other != nil || o.keep.Status().Keepers > 0
+	if met && !o.record.current().HadPeers {
+		o.record.update(func(s *recordState) { s.HadPeers = true })
+	}
+	o.noteRun()
+}
+
+// askKeepers sets keepersAnswered once they have said all that the hold needs of them.
+func (o *origin) askKeepers(ctx context.Context, heldSince time.Time) {
+	if o.hold.copied {
+		o.hold.keepersAnswered.Store(o.keep.AwaitLastWord(ctx, heldSince))
+	} else {
+		o.hold.keepersAnswered.Store(o.keep.AwaitEarlierKeeper(ctx, heldSince))
+	}
+}
+
+// peersHaveConfirmed reports whether the secrets need the operator no longer. The vouching for the archive, at either origin, says nothing about them.
+//
+// A disk that is known to be a copy needs peers who must know of any replacement. Any other needs one of its earlier peers, if it had any.
+// patient says that the keepers still have time to bring what a viewer cannot know.
+func (o *origin) peersHaveConfirmed(patient bool) bool {
+	if !o.hold.copied {
+		return o.hearsEarlierPeer(patient) && (!patient || o.keep.HeardKnownPeers() || o.director.AgreesWithOther())
+	}
+	by, other := o.keep.InformedBy(), o.othersHold()
+	if by.Other && other == heldThoughVouched { // the archive may have taken that origin's word in place of the keepers'
+		return false
+	}
+	return by.Other && other == "" || by.Keepers && o.hold.keepersAnswered.Load() && !o.hold.vouched
+}
+
+// hearsEarlierPeer is also true if there were none.
+func (o *origin) hearsEarlierPeer(patient bool) bool {
+	h := &o.hold
+	if knew, open := o.keep.KnewPeers(); !h.hadPeers && !knew && (open || !patient) {
+		return true
+	}
+	if other := o.othersHold(); h.keepersAnswered.Load() || o.director.AgreesWithOther() && (other == "" || other == heldAfterRestart) {
+		return true
+	}
+	// A viewer or a server that comes back shows its newest slice. One of a run that the disk lacks only proves that disk old.
+	shown := o.Peer.Status().Origin.Played
+	return shown.Pos != 0 && shown.Pos.Epoch() <= h.lastEpoch
+}
+
+// lastEpoch returns the highest epoch that the record knows of.
+func (s recordState) lastEpoch() uint32 { return chunk.EpochOf(max(s.Reserved, s.Seen)) }
+
+// holdKey has a value while the origin that it names holds a secret.
+func holdKey(backup bool) decision.Key { return decision.KeyOf("hold", strconv.FormatBool(backup)) }
+
+// The values of holdKey. The first two are of a copy, and say whether its archive still waits for its keepers.
+const heldAndWaiting, heldThoughVouched, heldAfterRestart = "waiting", "vouched", "restarted"
+
+func (o *origin) othersHold() string { return o.director.Decisions().Get(holdKey(!o.isBackup)).Value }
+
+// tellOfHold keeps this origin's holdKey up to date.
+func (o *origin) tellOfHold() {
+	set, key, value := o.director.Decisions(), holdKey(o.isBackup), heldAndWaiting
+	telescopes := o.heldTelescopes()
+	switch o.warnOfHeldTelescopes(telescopes); {
+	case !o.hold.waitsForOperator() && len(telescopes) == 0:
+		value = ""
+	case !o.hold.copied && len(telescopes) == 0:
+		value = heldAfterRestart
+	case o.hold.vouched || o.keep.InformedBy().Operator:
+		value = heldThoughVouched
+	}
+	if set.Get(key).Value != value {
+		o.director.Merge(set.Next(0, key, value))
+	}
+}
