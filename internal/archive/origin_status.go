@@ -151,7 +151,9 @@ func (o *Origin) warn(status Status) {
 		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
 		Advice: adviseVouching("nothing was archived or decided without this folder"),
 	}
-	if r != nil && r.AfterLongBreak() {
+	if r != nil && r.Deserted() {
+		unconfirmed.Text = "None of this origin's earlier keepers and viewers answers, so it cannot tell whether it is an old snapshot. Stations, lists and mirrors wait."
+	} else if r != nil && r.AfterLongBreak() {
 		unconfirmed.Text = "If this origin's disk is an old copy, it and the keepers that answer may all have missed some files. So mirrors can copy, but not sync."
 	} else if r != nil && r.AfterBoot() {
 		unconfirmed.Text = "This origin's computer has restarted, or is another one. If its disk is an old copy, the keepers that answer may all have missed some files. So mirrors can copy, but not sync, and nothing can be published."

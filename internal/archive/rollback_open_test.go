@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 // addsThoughRevoked returns nil if the origin refuses the station because it is revoked, or may be. Any other refusal fails the test.
@@ -67,7 +66,7 @@ func wakeSnapshotAfterRevocation(t *testing.T, wall, uptime time.Duration) (s *s
 }
 
 func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
-	for name, ahead := range map[string][2]time.Duration{"the clock is set": {time.Minute, 0}, "the computer has slept": {0, time.Minute}} {
+	for name, ahead := range map[string][2]time.Duration{"the clock is set": {time.Minute, 0}, "the computer has slept": {0, time.Minute}, "no clock shows it": {}} {
 		t.Run(name, func(t *testing.T) {
 			s, east := wakeSnapshotAfterRevocation(t, ahead[0], ahead[1])
 			must(t, s.addsThoughRevoked(east))
@@ -78,10 +77,6 @@ func TestASnapshotWithTheComputersMemoryUndoesNoRevocation(t *testing.T) {
 			s.awaitSync()
 		})
 	}
-	t.Run("no clock shows it", func(t *testing.T) {
-		s, east := wakeSnapshotAfterRevocation(t, 0, 0)
-		knownbug.Open(t, "A snapshot that has the computer's memory, and whose clock has not been set since, undoes a later revocation while the keepers that know of it are off.", s.addsThoughRevoked(east))
-	})
 }
 
 func TestAfterAPauseTheKeepersLetStationsAddAndAnswerOnlyForAClockThatWasSet(t *testing.T) {

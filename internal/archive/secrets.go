@@ -7,6 +7,7 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/wait"
+	"umbra/internal/net/identity"
 )
 
 // secretsKept is put into LostDiskFile, which is otherwise empty, once the origin's secrets are confirmed. A later restore empties it again.
@@ -44,6 +45,13 @@ func (o *Origin) AwaitLastWord(ctx context.Context, restored time.Time) bool {
 // AwaitEarlierKeeper is the registrar's. It also waits for that to open.
 func (o *Origin) AwaitEarlierKeeper(ctx context.Context, before time.Time) bool {
 	return o.awaitOpen(ctx) && o.registrar.Load().AwaitEarlierKeeper(ctx, before)
+}
+
+// HearViewers is the registrar's. It does nothing until that has opened.
+func (o *Origin) HearViewers(viewers []identity.ID) {
+	if r := o.registrar.Load(); r != nil {
+		r.HearViewers(viewers)
+	}
 }
 
 // KnewPeers reports whether the disk knew a keeper or another origin at the start. It cannot tell until the archive is open.

@@ -8,16 +8,22 @@ import (
 	"time"
 
 	"umbra/internal/app/peer"
+	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
 )
 
-// notePeers records that the origin has had a peer, and so that a later start has somebody to ask.
+// notePeers records that the origin has had a peer, and so that a later start has somebody to ask. The archive counts the viewers among its witnesses.
 func (o *origin) notePeers(_ context.Context, p peer.Status) {
 	met := len(p.Children) > 0 || p.Origin.Pair != nil && p.Origin.Pair.Other != nil || o.keep.Status().Keepers > 0
 	if met && !o.record.current().HadPeers {
 		o.record.update(func(s *recordState) { s.HadPeers = true })
 	}
+	var viewers []identity.ID
+	for _, child := range p.Children {
+		viewers = append(viewers, child.Peer)
+	}
+	o.keep.HearViewers(viewers)
 	o.noteRun()
 }
 

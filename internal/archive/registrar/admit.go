@@ -48,6 +48,7 @@ func (r *Registrar) Vouch() {
 func (r *Registrar) takeAsWhole() {
 	r.takenAsWhole.Store(true)
 	r.endPause(r.pendingPause())
+	r.forgetWitnesses()
 	r.endDiskCheck()
 	r.endRecovery()
 	r.resetMemory(r.wholeCatalogue(), catalogue.Nanos(r.Env.Wall()))
@@ -67,6 +68,9 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 			return err
 		}
 		if err := r.awaitOpen(ctx); err != nil {
+			return err
+		}
+		if err := r.awaitKeepers(ctx, errDeserted, func() (bool, error) { return r.hearsWitness(ctx), nil }); err != nil {
 			return err
 		}
 	}
@@ -92,7 +96,7 @@ func (r *Registrar) AwaitDecisions(ctx context.Context) error {
 		if r.needsOperator() {
 			return false, errDecisionsUnknown
 		}
-		return r.caughtUpInTerm() && r.knowsEarlierRuns() && r.knowsPartnersDecisions(ctx), nil
+		return r.caughtUpInTerm() && r.knowsEarlierRuns() && r.knowsPartnersDecisions(ctx) && r.hearsWitness(ctx), nil
 	})
 }
 
@@ -147,7 +151,7 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 func (r *Registrar) DiskUnconfirmed() bool {
 	totals := r.Catalogue.Totals()
 	unwitnessed := (r.grantsHeld.Load() || r.Unwatched()) && totals.Items > totals.Chunks // with no file there is nothing to mirror
-	return (r.Recovering() || unwitnessed || r.pendingPause() != nil || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
+	return (r.Recovering() || unwitnessed || r.pendingPause() != nil || r.Deserted() || r.lacksUnwritten() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
 // Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.

@@ -24,8 +24,13 @@ type readings struct {
 
 // confirm reports whether the catalogue has all that had been archived when it was called. It waits up to patience for a reading.
 func (r *Registrar) confirm(ctx context.Context, patience time.Duration) bool {
-	if !r.knowsEarlierRuns() || !r.checkpointer.isPaired() {
-		return r.isCurrent()
+	if !r.knowsEarlierRuns() {
+		return false
+	}
+	if !r.checkpointer.isPaired() {
+		ctx, cancel := task.WithTimeout(ctx, min(patience, partnerTimeout))
+		defer cancel()
+		return r.hearsWitness(ctx) && r.knowsEarlierRuns()
 	}
 	asked := r.Now()
 	select {

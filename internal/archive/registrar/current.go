@@ -10,7 +10,9 @@ import (
 // This file has what the origin tells readers about its own catalogue. Package archived decides what follows from that.
 
 // isCurrent reports whether the origin knows, without asking anybody, that its catalogue has all that has been archived.
-func (r *Registrar) isCurrent() bool { return r.knowsEarlierRuns() && !r.checkpointer.isPaired() }
+func (r *Registrar) isCurrent() bool {
+	return r.knowsEarlierRuns() && !r.checkpointer.isPaired() && r.heardWitness()
+}
 
 // knowsEarlierRuns reports whether the catalogue has all that was archived before this start. A disk that knew no keeper
 // has nobody to ask whether it is a snapshot, so its lists wait for the operator, as its earlier grants do.

@@ -77,6 +77,7 @@ type Registrar struct {
 	notClosed        atomic.Bool // see VouchNotClosed
 	notClosedEarlier bool        // the disk had notClosedFile at the start
 	breaks           breaks
+	witnesses        witnesses
 	memory           memory
 	unwritten        unwritten
 	duty             duty

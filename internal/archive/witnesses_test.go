@@ -1,0 +1,47 @@
+package archive_test
+
+import (
+	"net/http"
+	"testing"
+
+	"umbra/internal/base/wait"
+	"umbra/internal/net/identity"
+)
+
+// replaceAllKeepers leaves the origin running among three keepers that have met none of the first three.
+func (s *swarm) replaceAllKeepers() {
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.await("the origin misses its keepers", func() bool { return s.origin.origin.Status().Keepers == 0 })
+	s.addThreeKeepers()
+	s.awaitTakers(3)
+}
+
+func TestAnOriginThatHearsNoEarlierPeerGoesOnOnceOneIsBack(t *testing.T) {
+	s := newSwarm(t, 3)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	s.replaceAllKeepers()
+	s.await("the warning", func() bool { return s.origin.hasWarning("archive-unconfirmed") })
+	if s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus {
+		t.Error("a mirror may sync")
+	}
+	s.keepers[0].start()
+	s.await("the station adds a file", func() bool { return s.addOneAs(east) == nil })
+	s.awaitSync()
+}
+
+func TestAnOriginWhoseViewersStayNeedsNoEarlierKeeper(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, origin := s.authority(), s.origin.origin
+	go func() {
+		for ok := true; ok; ok = wait.For(t.Context(), tick/10) {
+			origin.HearViewers(make([]identity.ID, 1))
+		}
+	}()
+	must(t, s.addOneAs(east))
+	s.replaceAllKeepers()
+	must(t, s.addOneAs(east))
+	s.awaitSync()
+}
