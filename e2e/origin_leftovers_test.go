@@ -132,3 +132,28 @@ func TestAnOriginOwesTheVideoThatAStopHasCutOff(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(origin.data, archive.Folder, "maybe-on-air")))
 	eventually(t, "the debt to be settled", func() bool { return !origin.isOwed() })
 }
+
+func TestExportHasTheSoundOfEachPauseOfThePictures(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	for i := range 2 {
+		commentary(t, origin.RTMPURL, 7).wait()
+		eventually(t, "the sound to be archived", func() bool { return len(origin.archivedSound()) == i+1 })
+	}
+	file := filepath.Join(t.TempDir(), "show.mp4")
+	if out, err := umbra(t, "archive", "export", origin.Link, "--out", file).CombinedOutput(); err != nil {
+		t.Fatalf("export: %v\n%s", err, out)
+	}
+	decoded := func(how string) int {
+		out, err := ffmpeg(t, "-xerror -i "+file+" "+how+" -").Output()
+		must(t, err)
+		return len(out)
+	}
+	if samples := decoded("-vn -ac 1 -ar 1000 -f u8"); samples < 13_500 || samples > 14_500 {
+		t.Errorf("the export has %d ms of 14 s of sound", samples)
+	}
+	if pictures := decoded("-an -fps_mode passthrough -s 2x2 -pix_fmt gray -f rawvideo") / 4; pictures != 180 {
+		t.Errorf("the export has %d of 180 pictures", pictures)
+	}
+}

@@ -67,7 +67,13 @@ func newArchiveExport() *cobra.Command {
 				}
 				doubts := want.doubtsAbout(part.Show, whole, p.doubts)
 				lost := p.reportNotes(append(part.Notes, doubts.Notes()...), orderChosen)
-				gaps, err := p.export(out, numbers, part.Continues)
+				var pauses map[string]*pause
+				if !oneTelescope {
+					if pauses, err = p.findPauses(whole, want); err != nil {
+						return err
+					}
+				}
+				gaps, err := p.export(out, numbers, part.Continues, pauses)
 				if gaps == 0 && want.endsWithin(whole) { // the chunks themselves show that the span has no others
 					p.mayLackItems = false
 				}
@@ -100,7 +106,7 @@ func (p *picked) keepSentBy(telescope string) {
 
 // export writes the picked chunks, and reports and counts its gaps. It leaves out a chunk that is listed but cannot be fetched, and then fails.
 // continues is as in chain.Part.
-func (p *picked) export(out string, numbers numbering, continues []bool) (gaps int, err error) {
+func (p *picked) export(out string, numbers numbering, continues []bool, pauses map[string]*pause) (gaps int, err error) {
 	partial := filepath.Join(filepath.Dir(out), ".umbra-"+rand.Text()+".part")
 	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
@@ -135,7 +141,10 @@ func (p *picked) export(out string, numbers numbering, continues []bool) (gaps i
 			return nil
 		}
 		written = append(written, it.Place())
-		return add(it.Seq, f.Bytes())
+		if err := add(it.Seq, f.Bytes()); err != nil {
+			return err
+		}
+		return p.fill(mp4, pauses[it.Path()])
 	})
 	if err != nil {
 		return gaps, err

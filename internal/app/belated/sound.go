@@ -5,13 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
 	"slices"
 	"umbra/internal/app/director"
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
 )
@@ -93,7 +92,8 @@ func (s *Sounds) AddSound(sound sent.Sound, data []byte) sent.Fate {
 
 // AddOnAir is AddSound for a file that this origin has found to be Wanted, perhaps in an earlier run. It uses no date but From.
 func (s *Sounds) AddOnAir(sound sent.Sound, data []byte) sent.Fate {
-	if _, named := ingest.SoundBegan(sound.Name); !named || new(mpeg4audio.ADTSPackets).Unmarshal(data) != nil {
+	_, named := ingest.SoundBegan(sound.Name)
+	if _, err := media.ParseLoneSound(data); err != nil || !named {
 		return sent.Doubtful
 	}
 	s.mu.Lock()

@@ -1,0 +1,99 @@
+package main
+
+// Sound that was on air with no picture is archived as files. export puts it where the pictures pause.
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/stream/media"
+)
+
+// soundSlack is how far the date of such a file may be from that of the last chunk before it, in either direction.
+const soundSlack = 1500 * time.Millisecond
+
+// A pause is the time between a chunk and the next, with the files of sound from it.
+type pause struct {
+	left   time.Duration // that no sound has filled yet
+	sounds []catalogue.Item
+}
+
+// findPauses returns them by the path of the picked chunk that each follows. whole has the chunks outside the span too.
+func (p *picked) findPauses(whole []catalogue.Item, want chunkSpan) (map[string]*pause, error) {
+	found, err := client.Select(p.cmd.Context(), p.list, catalogue.Filter{Telescope: archive.SoundTelescope, NoStream: true}, nil)
+	if err != nil && !errors.Is(err, client.ErrMayBeShort) { // the list of chunks says that itself
+		return nil, err
+	}
+	sounds := slices.DeleteFunc(found.Items, func(it catalogue.Item) bool { return !strings.HasSuffix(it.Name, ".aac") || it.Time > want.to })
+	return pausesOf(p.items, whole, sounds), nil
+}
+
+func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
+	pauses := map[string]*pause{}
+	slices.SortFunc(sounds, func(a, b catalogue.Item) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Name, b.Name)) })
+	for _, sound := range sounds {
+		last, next := -1, int64(math.MaxInt64)
+		for i, it := range picked {
+			if it.Time <= sound.Time+int64(soundSlack) && (last < 0 || it.Time >= picked[last].Time) {
+				last = i
+			}
+		}
+		if last < 0 {
+			continue
+		}
+		for _, it := range whole {
+			if it.Time > picked[last].Time {
+				next = min(next, it.Time)
+			}
+		}
+		if next < sound.Time {
+			continue // it follows a chunk outside the span
+		}
+		path := picked[last].Path()
+		if pauses[path] == nil {
+			pauses[path] = &pause{left: time.Duration(next - picked[last].Time)}
+			if last+1 < len(picked) && picked[last+1].Facts.Start != catalogue.Break {
+				pauses[path].left = 0 // the pictures go on
+			}
+		}
+		pauses[path].sounds = append(pauses[path].sounds, sound)
+	}
+	return pauses
+}
+
+// fill writes the sound of a pause, which may be nil. It names each file that has no place, since another telescope stood in or its format differs.
+func (p *picked) fill(mp4 *media.Export, in *pause) error {
+	if in == nil {
+		return nil
+	}
+	leads, _ := p.Fetcher.Locations(p.cmd.Context(), in.sounds)
+	for _, it := range in.sounds {
+		var data bytes.Buffer
+		if err := p.Fetcher.Copy(p.cmd.Context(), &data, it, leads); err != nil {
+			p.fail(it.Path(), err)
+			continue
+		}
+		sound, err := media.ParseLoneSound(data.Bytes())
+		written := false
+		if err == nil && in.left > 0 && sound.Length().Duration()-soundSlack <= in.left {
+			if written, err = mp4.AddSound(sound); err != nil {
+				return err
+			}
+		}
+		if written {
+			in.left -= sound.Length().Duration()
+		} else {
+			p.flags.note(p.cmd, fmt.Sprintf("The sound in %s fits into no pause of the pictures, so it is not in the file. 'umbra archive get' fetches it.", it.Path()))
+		}
+	}
+	return nil
+}
