@@ -27,6 +27,7 @@ func TestAnOriginThatHearsNoEarlierPeerGoesOnOnceOneIsBack(t *testing.T) {
 	if s.syncList(s.origin.origin.Handler()).Code == http.StatusMultiStatus {
 		t.Error("a mirror may sync")
 	}
+	must(t, s.addOneAs(s.authorityFor("west")))
 	s.keepers[0].start()
 	s.await("the station adds a file", func() bool { return s.addOneAs(east) == nil })
 	s.awaitSync()

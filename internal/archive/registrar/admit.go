@@ -70,7 +70,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 		if err := r.awaitOpen(ctx); err != nil {
 			return err
 		}
-		if err := r.awaitKeepers(ctx, errDeserted, func() (bool, error) { return r.hearsWitness(ctx), nil }); err != nil {
+		if err := r.awaitWitness(ctx, station); err != nil {
 			return err
 		}
 	}

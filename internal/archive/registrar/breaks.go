@@ -129,7 +129,7 @@ func (r *Registrar) watchForPauses(ctx context.Context) {
 	var read map[identity.Key]bool
 	isRead := func(k *placement.Keeper) bool { return read[k.Key] }
 	for task.Sleep(ctx, r.Tick/3) {
-		r.hearKeepers()
+		r.watchWitnesses()
 		if p := r.pendingPause(); p != asking {
 			asking, read = p, map[identity.Key]bool{}
 		}

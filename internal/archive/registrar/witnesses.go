@@ -2,7 +2,9 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +20,7 @@ import (
 // viewers that it knew when it last heard a witness. A newcomer becomes one only in that way, or by the operator's word.
 
 var errDeserted = fmt.Errorf("%w: none of the origin's earlier keepers and viewers answers, so it cannot tell whether it is an old snapshot, and this station was revoked since: "+
-	"its operator can start one of those keepers, or run 'umbra archive vouch'", rpc.ErrRefusedForNow)
+	"its operator can start one of those keepers, run 'umbra archive vouch', or make a new station file with 'umbra archive authorise'", rpc.ErrRefusedForNow)
 
 // witnesses is safe for concurrent use. Its times are node times.
 type witnesses struct {
@@ -28,6 +30,8 @@ type witnesses struct {
 	heardAt time.Duration
 	// needed says that the keepers are enough to have taken a revocation.
 	needed bool
+	// stations has the files that stationsFolder had when the witnesses fell silent. It is nil until then.
+	stations map[string]bool
 
 	asking  sync.Mutex // held while they are called; it guards askedAt
 	askedAt time.Duration
@@ -35,7 +39,7 @@ type witnesses struct {
 
 // renew takes the keepers that are known at a time at which a witness was heard. It needs the lock.
 func (w *witnesses) renew(at time.Duration, keepers []*placement.Keeper) {
-	w.heardAt, w.needed, w.keepers = at, areQuorum(keepers), map[identity.Key]bool{}
+	w.heardAt, w.needed, w.keepers, w.stations = at, areQuorum(keepers), map[identity.Key]bool{}, nil
 	for _, k := range keepers {
 		w.keepers[k.Key] = true
 	}
@@ -66,12 +70,47 @@ func (r *Registrar) hearKeepers() (earlier []*placement.Keeper) {
 	defer w.mu.Unlock()
 	earlier = placement.Only(keepers, func(k *placement.Keeper) bool { return w.keepers[k.Key] })
 	switch {
+	case r.mayHaveOldDisk(): // that doubt is the greater
+		w.renew(now, nil)
 	case !w.needed:
 		w.renew(now, placement.Only(keepers, r.Policy(false).Present))
 	case len(earlier) > 0 && now-earlier[0].Silence > w.heardAt+r.Tick/30: // less may only be the time between the two readings
 		w.renew(now-earlier[0].Silence, keepers)
 	}
 	return earlier
+}
+
+// watchWitnesses must be called about once a second.
+func (r *Registrar) watchWitnesses() {
+	w := &r.witnesses
+	r.hearKeepers()
+	w.mu.Lock()
+	listed := r.witnessIsFresh() || w.stations != nil
+	w.mu.Unlock()
+	if listed {
+		return
+	}
+	files, err := r.FS.ReadDir(stationsFolder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stations = map[string]bool{}
+	for _, file := range files {
+		w.stations[stationsFolder+"/"+file] = true
+	}
+}
+
+// awaitWitness returns once one has been heard. A station that was authorised here since they fell silent needs none.
+func (r *Registrar) awaitWitness(ctx context.Context, station identity.Key) error {
+	w, file := &r.witnesses, stationFile(station)
+	return r.awaitKeepers(ctx, errDeserted, func() (bool, error) {
+		w.mu.Lock()
+		unlisted := w.stations != nil && !w.stations[file]
+		w.mu.Unlock()
+		return unlisted && r.authorisedSince(file) || r.hearsWitness(ctx), nil
+	})
 }
 
 // forgetWitnesses lets the keepers that are there take their place.
