@@ -16,7 +16,7 @@ describes the product as it is today.
 ## Encoders, players and pages
 
 - [Sending from the field](sending-from-the-field.md)
-- [Keeping what is not archived](keeping-what-is-not-archived.md)
+- [Keeping what is not archived](keeping-what-is-not-archived.md), and [the origin as a debtor](the-origin-as-a-debtor.md)
 - [Making the small picture](small-picture-source.md)
 - [Two pictures in one player](two-pictures-one-player.md)
 - [Planning for two pictures](small-picture-plan.md), and [the bounds of a plan](plan-bounds.md)
@@ -157,6 +157,7 @@ describes the product as it is today.
 - [The source says how old a chunk is](source-time.md)
 - [Two things that keepers must tell about strangers](strangers-and-keepers.md)
 - [Faults of the origin that have no complete fix](what-an-origin-cannot-know.md)
+- [An origin that hears no earlier peer waits for its operator](no-earlier-peer-no-secrets.md)
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
 - [Runs form a signed chain](chain-of-runs.md)

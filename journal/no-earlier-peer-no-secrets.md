@@ -1,0 +1,43 @@
+# An origin that hears no earlier peer waits for its operator
+
+## The problem
+
+[An earlier entry](what-an-origin-cannot-know.md#a-rollback-that-looks-like-a-restart) proves that an origin cannot be both right and unattended while all its peers are silent, and chose to be unattended.
+So a snapshot took a replaced token, and one with the computer's memory let a revoked station add. Besides, the one click that ended a copy's hold also released the key of a telescope that had been removed.
+We now choose to be right in that case, which costs a click.
+
+## Secrets
+
+Every start but a broadcast's first begins with the secrets held. A known copy still needs the peers that must know of a replacement. Any other start needs one earlier peer.
+
+| Who counts | How the origin knows that it is an earlier one |
+| --- | --- |
+| A keeper | The disk's roster had it, and it was a keeper before the hold began. |
+| The other origin | It does not say that it is an unconfirmed copy. |
+| A viewer or a server | It shows a slice of a run that the disk knows. |
+
+| Option | Why not |
+| --- | --- |
+| Count any viewer | Whoever has the leaked key can start one. |
+| Count a slice of any earlier run | A slice of a run that the disk lacks proves the disk old. |
+| Count only runs in `broadcast.json` | A restart on a full disk would wait though its viewers are there. So the note in the temporary folder has the last epoch too. |
+| Give copies the weaker rule too | It would delete most code, but one outdated keeper would then revive a secret on a disk that is known to be old. |
+| Print a new token at every start | Scripts rely on one token. The first line waits for the answer instead, for 2 s at most, and has a new token only if none came. |
+
+Callers wait for 10 s, as they did for a copy, because ffmpeg exits when it is refused.
+
+The click now holds each telescope until the operator names it. While any is held, the origin goes on telling the other that it holds secrets. Otherwise the other would take the click for a confirmation of all its keys.
+
+## Stations and lists
+
+A snapshot with memory has no start. All that it can notice is that its peers are gone. So a single origin keeps a set of witnesses, which is renewed only when one of them is heard.
+It admits a station or confirms a list only if it has heard one in the last half tick, or one answers a call.
+
+Waiting until the keepers count as absent was simpler, but that takes 36 s, in which a mirror could have deleted files.
+The first version also refused stations that were authorised after the witnesses had fallen silent. Four tests of the archive failed, and the manual promises that a new station file works. Those now pass unchanged.
+
+## What stays
+
+- A disk that never had a peer has nobody to ask, and goes on.
+- An earlier peer that was itself cut off from the later run answers for the disk, though it knows no more.
+- A snapshot with memory keeps its token and keys until a peer brings the newer ones. Holding them would shut the operator out at each outage of the line. For a second or two after it wakes, it still takes its witnesses for fresh.

@@ -1,0 +1,44 @@
+# The origin is a debtor like any sender
+
+## The problem
+
+Two outside scripts showed it on real programs. An encoder sent three times the stream's rate, and 210 of 300 frames were only set aside.
+A camera's picture stopped after 8 s, and its 30 s of commentary stayed in `not-archived/`. Both times `close` exited with 0, after which nothing can be added.
+Senders and stations were debtors, but nothing counted the origin's own files.
+
+The invariant is now that whatever was on air is archived or owed.
+
+## Seconds over the rate
+
+| Option | Result |
+| --- | --- |
+| Owe them, and let the operator join the files | `close` is right, but OBS at its default rate would leave hours of files to join by hand, and nothing beyond 1 GiB. |
+| Archive them as files | No replay or export would have them. |
+| Archive them as chunks that no viewer got | The export has 300 of 300 frames. **Chosen.** |
+
+That path existed, for an origin that might have missed a raise of the rate. Taking it always deleted that doubt and its plumbing.
+The old reason against it was the origin's upload, but the archive gets only what viewers leave, so the seconds wait in the spool.
+
+The first version archived everything. TestAFloodAfterAFreezeIsNotKept then kept 1,999 of 2,000 chunks that came in one instant, which would fill keepers for good.
+So a source whose chunks keep taking under a quarter of a second on its own clock is still dropped. Those chunks are set aside, and owed.
+
+## Sound with no picture
+
+A reader can leave out a second that proves to be from off air, but not a file. So a file is archived only if the origin has all decisions for its whole time,
+no time off air touches it, and its telescope was the chosen one throughout. That time begins at the last picture, since an encoder's queue can make sound older than it seems.
+A file that an end or a cut falls into is not trimmed, because its sound has no dates of its own. It stays owed.
+
+The verdict goes into the file's name before the upload, so an origin with no keepers can restart. A file with no verdict from an earlier start is left to the user: its clock has never met the present one.
+A sender asks the origin about each file, and the same code answers.
+
+With the files archived, the script still failed: the export had 8 of 38 s of sound, and `close` rightly exited with 0. So `export` now puts such a file into the pause that it belongs to,
+and holds the last picture. It has 38 of 38 s. The replay still lacks it.
+
+## The debt
+
+It is one entry in the list that senders and stations are in, so the other origin, the checkpoints and `--give-up` needed no change.
+A wrong first guess was that every file in `maybe-on-air/` should count. Each plain end leaves one there, the second that it falls into, so every ordinary event would have needed a click. Only video that counts as lost is owed.
+
+## Not done
+
+A power cut under a hung disk, with no keeper, still loses played seconds. Viewers hold only their last 8 s, and the tree has no message that carries a chunk upwards.
