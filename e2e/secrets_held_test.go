@@ -185,6 +185,7 @@ func TestARestartNeedsTheOperatorOnlyIfNoEarlierPeerAnswers(t *testing.T) {
 	viewer.waitState("source-idle")
 	eventually(t, "the keeper", func() bool { return origin.originArchive().Keepers == 1 })
 	origin.awaitHadPeers()
+	time.Sleep(2 * time.Second) // it records its peers once a second
 	keeper.kill()
 	origin.stop()
 	origin = origin.rebooted().startAgain()
@@ -196,8 +197,13 @@ func TestARestartNeedsTheOperatorOnlyIfNoEarlierPeerAnswers(t *testing.T) {
 	if origin = origin.restart(); !origin.warns("secrets-held") {
 		t.Fatal("with no peer, it holds nothing")
 	}
-	keeper.startAgain()
-	eventually(t, "the keeper to answer for the token", func() bool { return origin.takesToken(token) })
+	for _, peer := range []*node{keeper, viewer} {
+		peer = peer.startAgain()
+		eventually(t, "a peer that has restarted to answer for the token", func() bool { return origin.takesToken(token) })
+		peer.kill()
+		origin.stop()
+		origin = origin.startAgain()
+	}
 }
 
 func TestTheOperatorKeepsEachTelescopesKeyByName(t *testing.T) {

@@ -14,7 +14,7 @@ Every start but a broadcast's first begins with the secrets held. A known copy s
 | --- | --- |
 | A keeper | The disk's roster had it, and it was a keeper before the hold began. |
 | The other origin | It does not say that it is an unconfirmed copy. |
-| A viewer or a server | It shows a slice of a run that the disk knows. |
+| A viewer or a server | It shows a slice of a run that the disk knows, or its key is among the latest 256 that the origin has fed or listed. |
 
 | Option | Why not |
 | --- | --- |
@@ -23,6 +23,8 @@ Every start but a broadcast's first begins with the secrets held. A known copy s
 | Count only runs in `broadcast.json` | A restart on a full disk would wait though its viewers are there. So the note in the temporary folder has the last epoch too. |
 | Give copies the weaker rule too | It would delete most code, but one outdated keeper would then revive a secret on a disk that is known to be old. |
 | Print a new token at every start | Scripts rely on one token. The first line waits for the answer instead, for 2 s at most, and has a new token only if none came. |
+
+The first version went by slices and the roster alone. An old test then failed: its keepers had restarted, so they had no slice, and the origin had died before it had saved its roster. Hence the list of keys.
 
 Callers wait for 10 s, as they did for a copy, because ffmpeg exits when it is refused.
 

@@ -4,20 +4,42 @@ package origin
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
+	"umbra/internal/app/fleet"
 	"umbra/internal/app/peer"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
 )
 
-// notePeers records that the origin has had a peer, and so that a later start has somebody to ask. The archive counts the viewers among its witnesses.
+// maxKnownPeers is how many of its latest children and servers the record has.
+const maxKnownPeers = 256
+
+// presentPeers returns a digest for each child, and for each server that checks in.
+func (o *origin) presentPeers(p peer.Status) (digests []string) {
+	for _, child := range p.Children {
+		digests = append(digests, digest(child.Peer.String()))
+	}
+	for _, server := range o.servers.list.Servers() {
+		if server.State == fleet.Up {
+			digests = append(digests, digest(server.Peer))
+		}
+	}
+	return digests[:min(len(digests), maxKnownPeers)]
+}
+
+// notePeers records whom a later start can ask. The archive counts the viewers among its witnesses.
 func (o *origin) notePeers(_ context.Context, p peer.Status) {
-	met := len(p.Children) > 0 || p.Origin.Pair != nil && p.Origin.Pair.Other != nil || o.keep.Status().Keepers > 0
-	if met && !o.record.current().HadPeers {
-		o.record.update(func(s *recordState) { s.HadPeers = true })
+	present, record := o.presentPeers(p), o.record.current()
+	met := len(present) > 0 || p.Origin.Pair != nil && p.Origin.Pair.Other != nil || o.keep.Status().Keepers > 0
+	isNew := func(digest string) bool { return !slices.Contains(record.KnownPeers, digest) }
+	if !o.hold.on.Load() && (met && !record.HadPeers || slices.ContainsFunc(present, isNew)) {
+		absent := slices.DeleteFunc(slices.Clone(record.KnownPeers), func(digest string) bool { return slices.Contains(present, digest) })
+		known := append(present, absent...)
+		o.record.update(func(s *recordState) { s.HadPeers, s.KnownPeers = true, known[:min(len(known), maxKnownPeers)] })
 	}
 	var viewers []identity.ID
 	for _, child := range p.Children {
@@ -60,9 +82,15 @@ func (o *origin) hearsEarlierPeer(patient bool) bool {
 	if other := o.othersHold(); h.keepersAnswered.Load() || o.director.AgreesWithOther() && (other == "" || other == heldAfterRestart) {
 		return true
 	}
-	// A viewer or a server that comes back shows its newest slice. One of a run that the disk lacks only proves that disk old.
-	shown := o.Peer.Status().Origin.Played
-	return shown.Pos != 0 && shown.Pos.Epoch() <= h.lastEpoch
+	// A viewer or a server that has stayed on shows its newest slice. One of a run that the disk lacks only proves that disk old.
+	p := o.Peer.Status()
+	epoch := p.Origin.Played.Pos.Epoch()
+	return epoch != 0 && epoch <= h.heldAfter || epoch <= h.lastEpoch && o.meetsKnownPeer(p)
+}
+
+func (o *origin) meetsKnownPeer(p peer.Status) bool {
+	known := o.record.current().KnownPeers
+	return slices.ContainsFunc(o.presentPeers(p), func(digest string) bool { return slices.Contains(known, digest) })
 }
 
 // lastEpoch returns the highest epoch that the record knows of.

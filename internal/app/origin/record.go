@@ -72,6 +72,8 @@ type recordState struct {
 	HeldTelescopes []string `json:"held_telescopes,omitempty"`
 	// HadPeers says that a viewer, a server, a keeper or the other origin has ever been connected.
 	HadPeers bool `json:"had_peers,omitzero"`
+	// KnownPeers has digests of the keys of the latest children and servers, by which a start knows them though they have restarted too.
+	KnownPeers []string `json:"known_peers,omitempty"`
 	// HeldSince is when that hold began. KeepersRead says that the archive has since got its history back from the keepers.
 	HeldSince   time.Time `json:"held_since,omitzero"`
 	KeepersRead bool      `json:"keepers_read,omitzero"`

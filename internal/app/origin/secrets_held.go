@@ -31,9 +31,10 @@ const (
 // replaced since. So they work for nobody, until peers or the operator have confirmed them.
 // A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
-	// These four say what the start found. copied says that the folder has only the key, or is known to be a copy.
+	// These five say what the start found. copied says that the folder has only the key, or is known to be a copy.
 	copied, hadPeers bool
-	lastEpoch        uint32 // of the runs from before the hold
+	// lastEpoch is that of the last run that the disk knows, and heldAfter that of the last from before the hold.
+	lastEpoch, heldAfter uint32
 	// vouched says that the operator had ended the archive's wait for its keepers before this start, so it cannot tell when they have answered.
 	vouched bool
 
@@ -91,8 +92,8 @@ func (o *origin) holdOldSecrets() {
 	h.copied = newCopy || last.SecretsHeld && !last.HeldAfterRestart
 	h.vouched = h.copied && !newCopy && !last.KeepersRead
 	h.hadPeers, h.lastEpoch = last.HadPeers || o.secrets.noted.HadPeers, max(last.lastEpoch(), o.secrets.noted.LastEpoch)
-	if last.SecretsHeld {
-		h.hadPeers, h.lastEpoch = true, last.HeldAfterEpoch // those who have come since know no more than this disk
+	if h.heldAfter = h.lastEpoch; last.SecretsHeld {
+		h.hadPeers, h.heldAfter = true, last.HeldAfterEpoch // those who have come since know no more than this disk
 	}
 	h.on.Store(!o.FreshKey)
 	// A token of the copy's may have leaked like its other secrets.
@@ -120,7 +121,7 @@ func (o *origin) declareHold() {
 		if !s.SecretsHeld || s.HeldSince.IsZero() {
 			s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
 		}
-		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, !h.copied, h.lastEpoch
+		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, !h.copied, h.heldAfter
 	})
 	o.makeOwnToken()
 	h.declared.Store(true)
