@@ -34,6 +34,7 @@ The click now holds each telescope until the operator names it. While any is hel
 
 A snapshot with memory has no start. All that it can notice is that its peers are gone. So a single origin keeps a set of witnesses, which is renewed only when one of them is heard.
 It admits a station or confirms a list only if it has heard one in the last half tick, or one answers a call.
+Its answer to a search cannot wait for a call, and with that limit healthy lists were now and then not current. So it counts the answers to the roll call too, and allows a search a few seconds.
 
 Waiting until the keepers count as absent was simpler, but that takes 36 s, in which a mirror could have deleted files.
 The first version also refused stations that were authorised after the witnesses had fallen silent. Four tests of the archive failed, and the manual promises that a new station file works. Those now pass unchanged.
@@ -42,4 +43,4 @@ The first version also refused stations that were authorised after the witnesses
 
 - A disk that never had a peer has nobody to ask, and goes on.
 - An earlier peer that was itself cut off from the later run answers for the disk, though it knows no more.
-- A snapshot with memory keeps its token and keys until a peer brings the newer ones. Holding them would shut the operator out at each outage of the line. For a second or two after it wakes, it still takes its witnesses for fresh.
+- A snapshot with memory keeps its token and keys until a peer brings the newer ones. Holding them would shut the operator out at each outage of the line. For a few seconds after it wakes, it still takes its witnesses for fresh.

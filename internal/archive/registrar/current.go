@@ -11,7 +11,7 @@ import (
 
 // isCurrent reports whether the origin knows, without asking anybody, that its catalogue has all that has been archived.
 func (r *Registrar) isCurrent() bool {
-	return r.knowsEarlierRuns() && !r.checkpointer.isPaired() && r.heardWitness()
+	return r.knowsEarlierRuns() && !r.checkpointer.isPaired() && r.heardWitnessLately()
 }
 
 // knowsEarlierRuns reports whether the catalogue has all that was archived before this start. A disk that knew no keeper

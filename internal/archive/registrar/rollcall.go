@@ -67,7 +67,11 @@ func (r *Registrar) callRoll(ctx context.Context) {
 			calls.Go(func() {
 				ctx, cancel := task.WithTimeout(ctx, rpc.HandshakeTimeout)
 				defer cancel()
+				began := r.Now()
 				_, err := rpc.Held.Call(ctx, r.ackEndpoint, to, nil)
+				if err == nil {
+					r.witnesses.hear(to.Key, began)
+				}
 				r.rollCall.ended(to, err == nil || errors.Is(err, rpc.ErrBusy))
 			})
 		}

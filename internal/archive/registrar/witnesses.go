@@ -27,7 +27,8 @@ type witnesses struct {
 	mu      sync.Mutex
 	keepers map[identity.Key]bool
 	viewers []identity.ID
-	heardAt time.Duration
+	// heardAt is when one was last heard, and renewedAt is what that was when keepers was set.
+	heardAt, renewedAt time.Duration
 	// needed says that the keepers are enough to have taken a revocation.
 	needed bool
 	// stations has the files that stationsFolder had when the witnesses fell silent. It is nil until then.
@@ -39,9 +40,19 @@ type witnesses struct {
 
 // renew takes the keepers that are known at a time at which a witness was heard. It needs the lock.
 func (w *witnesses) renew(at time.Duration, keepers []*placement.Keeper) {
-	w.heardAt, w.needed, w.keepers, w.stations = at, areQuorum(keepers), map[identity.Key]bool{}, nil
+	w.heardAt, w.renewedAt = at, at
+	w.needed, w.keepers, w.stations = areQuorum(keepers), map[identity.Key]bool{}, nil
 	for _, k := range keepers {
 		w.keepers[k.Key] = true
+	}
+}
+
+// hear notes that a keeper has answered a call that began at some time.
+func (w *witnesses) hear(keeper identity.Key, at time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.keepers[keeper] {
+		w.heardAt = max(w.heardAt, at)
 	}
 }
 
@@ -53,14 +64,14 @@ func (r *Registrar) HearViewers(viewers []identity.ID) {
 	if slices.ContainsFunc(viewers, func(id identity.ID) bool { return slices.Contains(w.viewers, id) }) {
 		w.renew(r.Now(), keepers)
 	}
-	if len(viewers) > 0 && r.witnessIsFresh() {
+	if len(viewers) > 0 && r.heardWitnessWithin(r.Tick/2) {
 		w.viewers = viewers
 	}
 }
 
-// witnessIsFresh allows for one that is heard once a second. It needs the lock.
-func (r *Registrar) witnessIsFresh() bool {
-	return !r.witnesses.needed || r.Now()-r.witnesses.heardAt < r.Tick/2
+// heardWitnessWithin is also true if none is needed. It needs the lock.
+func (r *Registrar) heardWitnessWithin(span time.Duration) bool {
+	return !r.witnesses.needed || r.Now()-r.witnesses.heardAt < span
 }
 
 // hearKeepers looks at when the keepers were last heard, and returns the witnesses among them.
@@ -76,6 +87,8 @@ func (r *Registrar) hearKeepers() (earlier []*placement.Keeper) {
 		w.renew(now, placement.Only(keepers, r.Policy(false).Present))
 	case len(earlier) > 0 && now-earlier[0].Silence > w.heardAt+r.Tick/30: // less may only be the time between the two readings
 		w.renew(now-earlier[0].Silence, keepers)
+	case w.heardAt > w.renewedAt:
+		w.renew(w.heardAt, keepers)
 	}
 	return earlier
 }
@@ -85,7 +98,7 @@ func (r *Registrar) watchWitnesses() {
 	w := &r.witnesses
 	r.hearKeepers()
 	w.mu.Lock()
-	listed := r.witnessIsFresh() || w.stations != nil
+	listed := r.heardWitnessWithin(r.Tick/2) || w.stations != nil
 	w.mu.Unlock()
 	if listed {
 		return
@@ -121,15 +134,21 @@ func (r *Registrar) forgetWitnesses() {
 	r.witnesses.renew(r.Now(), present)
 }
 
-// heardWitness reports whether one has just been heard, or none is needed. Two origins answer for each other instead.
-func (r *Registrar) heardWitness() bool {
+// witnessesStay reports whether one has been heard within a span, or none is needed. Two origins answer for each other instead.
+func (r *Registrar) witnessesStay(span time.Duration) bool {
 	if r.checkpointer.isPaired() {
 		return true
 	}
 	r.witnesses.mu.Lock()
 	defer r.witnesses.mu.Unlock()
-	return r.witnessIsFresh()
+	return r.heardWitnessWithin(span)
 }
+
+// heardWitness reports whether one has just been heard. It allows for viewers, who are heard once a second.
+func (r *Registrar) heardWitness() bool { return r.witnessesStay(r.Tick / 2) }
+
+// heardWitnessLately is for an answer that cannot wait for a call. It allows for a round of the roll call that is lost.
+func (r *Registrar) heardWitnessLately() bool { return r.witnessesStay(r.Tick + 3*callEvery) }
 
 // hearsWitness is heardWitness, after calling them if need be. It takes their news too.
 func (r *Registrar) hearsWitness(ctx context.Context) bool {
@@ -161,11 +180,4 @@ func (r *Registrar) hearsWitness(ctx context.Context) bool {
 }
 
 // Deserted reports whether no witness has been heard for so long that the operator should know.
-func (r *Registrar) Deserted() bool {
-	if r.heardWitness() || r.Closed() {
-		return false
-	}
-	r.witnesses.mu.Lock()
-	defer r.witnesses.mu.Unlock()
-	return r.Now()-r.witnesses.heardAt > r.Policy(false).Absent
-}
+func (r *Registrar) Deserted() bool { return !r.witnessesStay(r.Policy(false).Absent) && !r.Closed() }
