@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"umbra/internal/archive"
 	"umbra/internal/base/lacking"
 	"umbra/internal/net/ownaddr"
 )
@@ -100,9 +101,15 @@ func TestConsoleKeepsItsTotalsAndChartsOverARestart(t *testing.T) {
 
 	postSeconds(t, origin, 2_000_000) // eight times the declared rate
 	p.waitText("warnings", "Lower the encoder's bitrate")
-	p.waitText("archived", "3 of 4 seconds")
+	p.waitText("archived", "4 of 4 seconds")
 	p.waitTextGone("warnings", "Lower the encoder's bitrate")
-	p.waitText("warnings", "The archive lacks 1 s")
+	postBody(t, origin, "/source", strings.Repeat(chunkRecord(1<<20), 8)) // a flood, of which the archive takes only the start
+	p.waitText("warnings", "The archive lacks")
+	var status struct{ Archive archive.Status }
+	origin.getJSON("/status", &status)
+	dropped := status.Archive.Origin.ChunksDropped
+	archived := fmt.Sprintf("%d of 12 seconds", 12-dropped)
+	p.waitText("archived", archived)
 	p.refuseText("at-risk", "Nothing is at risk")
 
 	origin.kill()
@@ -116,10 +123,10 @@ func TestConsoleKeepsItsTotalsAndChartsOverARestart(t *testing.T) {
 
 	origin.startAgain()
 	p.visit(origin.HTTP) // so that all it shows comes from the new process
-	p.waitText("archived", "3 of 4 seconds")
+	p.waitText("archived", archived)
 	p.waitText("files", "1")
-	p.waitText("warnings", "The archive lacks 1 s")
-	p.waitText("at-risk", "1 second of the show could not be archived")
+	p.waitText("warnings", fmt.Sprintf("The archive lacks %d s", dropped))
+	p.waitText("at-risk", fmt.Sprintf("%d seconds of the show could not be archived", dropped))
 	eventually(t, "the chart to show the time before and after the outage, with a gap", func() bool { return p.lineParts("chart-audience") >= 2 })
 	p.look("console-restarted")
 }

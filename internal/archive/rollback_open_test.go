@@ -43,6 +43,8 @@ func wakeSnapshotAfterRevocation(t *testing.T, wall, uptime time.Duration) (s *s
 	snapshot.start()
 	t.Cleanup(snapshot.stop)
 	s.vouch()
+	must(t, s.addOneAs(east)) // an origin that has heard no keeper since the operator's word rightly takes any
+	time.Sleep(2 * tick)
 	frozen.Store(true)
 
 	s.origin = wentOn

@@ -85,7 +85,8 @@ func (o *origin) hearsEarlierPeer(patient bool) bool {
 	// A viewer or a server that has stayed on shows its newest slice. One of a run that the disk lacks only proves that disk old.
 	p := o.Peer.Status()
 	epoch := p.Origin.Played.Pos.Epoch()
-	return epoch != 0 && epoch <= h.heldAfter || epoch <= h.lastEpoch && o.meetsKnownPeer(p)
+	ofOtherOrigin := (epoch%2 == 0) != o.isBackup // which may have taken over while this one was off
+	return epoch != 0 && (epoch <= h.heldAfter || ofOtherOrigin) || epoch <= h.lastEpoch && o.meetsKnownPeer(p)
 }
 
 func (o *origin) meetsKnownPeer(p peer.Status) bool {

@@ -129,7 +129,6 @@ func (r *Registrar) watchForPauses(ctx context.Context) {
 	var read map[identity.Key]bool
 	isRead := func(k *placement.Keeper) bool { return read[k.Key] }
 	for task.Sleep(ctx, r.Tick/3) {
-		r.watchWitnesses()
 		if p := r.pendingPause(); p != asking {
 			asking, read = p, map[identity.Key]bool{}
 		}

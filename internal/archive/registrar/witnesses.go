@@ -30,8 +30,9 @@ type witnesses struct {
 	// heardAt is when one was last heard, and renewedAt is what that was when keepers was set.
 	heardAt, renewedAt time.Duration
 	// needed says that the keepers are enough to have taken a revocation.
-	needed bool
-	// stations has the files that stationsFolder had when the witnesses fell silent. It is nil until then.
+	needed    bool
+	vouchedAt time.Duration // or zero
+	// stations has the files that stationsFolder had just before a witness was last heard, or is nil if that is not known.
 	stations map[string]bool
 
 	asking  sync.Mutex // held while they are called; it guards askedAt
@@ -41,7 +42,7 @@ type witnesses struct {
 // renew takes the keepers that are known at a time at which a witness was heard. It needs the lock.
 func (w *witnesses) renew(at time.Duration, keepers []*placement.Keeper) {
 	w.heardAt, w.renewedAt = at, at
-	w.needed, w.keepers, w.stations = areQuorum(keepers), map[identity.Key]bool{}, nil
+	w.needed, w.keepers = areQuorum(keepers), map[identity.Key]bool{}
 	for _, k := range keepers {
 		w.keepers[k.Key] = true
 	}
@@ -84,7 +85,7 @@ func (r *Registrar) hearKeepers() (earlier []*placement.Keeper) {
 	case r.mayHaveOldDisk(): // that doubt is the greater
 		w.renew(now, nil)
 	case !w.needed:
-		w.renew(now, placement.Only(keepers, r.Policy(false).Present))
+		w.renew(now, placement.Only(keepers, func(k *placement.Keeper) bool { return now-k.Silence > w.vouchedAt }))
 	case len(earlier) > 0 && now-earlier[0].Silence > w.heardAt+r.Tick/30: // less may only be the time between the two readings
 		w.renew(now-earlier[0].Silence, keepers)
 	case w.heardAt > w.renewedAt:
@@ -93,25 +94,26 @@ func (r *Registrar) hearKeepers() (earlier []*placement.Keeper) {
 	return earlier
 }
 
-// watchWitnesses must be called about once a second.
-func (r *Registrar) watchWitnesses() {
+// watchWitnesses follows the keepers, and which stations a later disk may have revoked.
+func (r *Registrar) watchWitnesses(ctx context.Context) {
 	w := &r.witnesses
-	r.hearKeepers()
-	w.mu.Lock()
-	listed := r.heardWitnessWithin(r.Tick/2) || w.stations != nil
-	w.mu.Unlock()
-	if listed {
-		return
-	}
-	files, err := r.FS.ReadDir(stationsFolder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.stations = map[string]bool{}
-	for _, file := range files {
-		w.stations[stationsFolder+"/"+file] = true
+	for ctx.Err() == nil {
+		listedAt, stations := r.Now(), map[string]bool{}
+		files, err := r.FS.ReadDir(stationsFolder)
+		for _, file := range files {
+			stations[stationsFolder+"/"+file] = true
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			stations = nil
+		}
+		for heard := false; !heard && task.Sleep(ctx, r.Tick/3); {
+			r.hearKeepers()
+			w.mu.Lock()
+			if heard = w.heardAt >= listedAt; heard {
+				w.stations = stations
+			}
+			w.mu.Unlock()
+		}
 	}
 }
 
@@ -126,12 +128,13 @@ func (r *Registrar) awaitWitness(ctx context.Context, station identity.Key) erro
 	})
 }
 
-// forgetWitnesses lets the keepers that are there take their place.
+// forgetWitnesses lets the keepers that are heard from now on take their place.
 func (r *Registrar) forgetWitnesses() {
-	present, _ := r.View(nil)
-	r.witnesses.mu.Lock()
-	defer r.witnesses.mu.Unlock()
-	r.witnesses.renew(r.Now(), present)
+	w := &r.witnesses
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.vouchedAt = r.Now()
+	w.renew(w.vouchedAt, nil)
 }
 
 // witnessesStay reports whether one has been heard within a span, or none is needed. Two origins answer for each other instead.
@@ -148,7 +151,9 @@ func (r *Registrar) witnessesStay(span time.Duration) bool {
 func (r *Registrar) heardWitness() bool { return r.witnessesStay(r.Tick / 2) }
 
 // heardWitnessLately is for an answer that cannot wait for a call. It allows for a round of the roll call that is lost.
-func (r *Registrar) heardWitnessLately() bool { return r.witnessesStay(r.Tick + 3*callEvery) }
+func (r *Registrar) heardWitnessLately() bool {
+	return r.witnessesStay(min(r.Tick+3*callEvery, r.Policy(false).Absent))
+}
 
 // hearsWitness is heardWitness, after calling them if need be. It takes their news too.
 func (r *Registrar) hearsWitness(ctx context.Context) bool {
