@@ -36,6 +36,8 @@ A snapshot with memory has no start. All that it can notice is that its peers ar
 It admits a station or confirms a list only if it has heard one in the last half tick, or one answers a call.
 Its answer to a search cannot wait for a call, and with that limit healthy lists were now and then not current. So it counts the answers to the roll call too, and allows a search a few seconds.
 
+The roster's silences seemed to give that for free. But gossip echoes them with its own delay, so a dead keeper was heard a few milliseconds later each time, and that made the newcomers witnesses. Only answers to the origin's own calls count.
+
 Waiting until the keepers count as absent was simpler, but that takes 36 s, in which a mirror could have deleted files.
 The first version also refused stations that were authorised after the witnesses had fallen silent. Four tests of the archive failed, and the manual promises that a new station file works. Those now pass unchanged.
 

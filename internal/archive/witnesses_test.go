@@ -3,6 +3,7 @@ package archive_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"umbra/internal/base/wait"
 	"umbra/internal/net/identity"
@@ -10,6 +11,7 @@ import (
 
 // replaceAllKeepers leaves the origin running among three keepers that have met none of the first three.
 func (s *swarm) replaceAllKeepers() {
+	time.Sleep(2 * tick) // in which the origin takes them for its witnesses
 	for _, h := range s.keepers {
 		h.stop()
 	}

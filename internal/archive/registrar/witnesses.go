@@ -75,23 +75,22 @@ func (r *Registrar) heardWitnessWithin(span time.Duration) bool {
 	return !r.witnesses.needed || r.Now()-r.witnesses.heardAt < span
 }
 
-// hearKeepers looks at when the keepers were last heard, and returns the witnesses among them.
-func (r *Registrar) hearKeepers() (earlier []*placement.Keeper) {
+// hearKeepers renews the witnesses if one has answered. It returns those among the keepers, and whether there are others.
+// The roster's silences do not count, since gossip moves them a little even for a keeper that is off.
+func (r *Registrar) hearKeepers() (earlier []*placement.Keeper, newcomers bool) {
 	w, now, keepers := &r.witnesses, r.Now(), r.lastHeard()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	earlier = placement.Only(keepers, func(k *placement.Keeper) bool { return w.keepers[k.Key] })
 	switch {
 	case r.mayHaveOldDisk(): // that doubt is the greater
 		w.renew(now, nil)
 	case !w.needed:
 		w.renew(now, placement.Only(keepers, func(k *placement.Keeper) bool { return now-k.Silence > w.vouchedAt }))
-	case len(earlier) > 0 && now-earlier[0].Silence > w.heardAt+r.Tick/30: // less may only be the time between the two readings
-		w.renew(now-earlier[0].Silence, keepers)
 	case w.heardAt > w.renewedAt:
 		w.renew(w.heardAt, keepers)
 	}
-	return earlier
+	earlier = placement.Only(keepers, func(k *placement.Keeper) bool { return w.keepers[k.Key] })
+	return earlier, len(earlier) < len(keepers)
 }
 
 // watchWitnesses follows the keepers, and which stations a later disk may have revoked.
@@ -107,7 +106,9 @@ func (r *Registrar) watchWitnesses(ctx context.Context) {
 			stations = nil
 		}
 		for heard := false; !heard && task.Sleep(ctx, r.Tick/3); {
-			r.hearKeepers()
+			if _, newcomers := r.hearKeepers(); newcomers || !r.witnessesStay(r.Tick+callEvery) { // the roll call may leave all witnesses out
+				r.hearsWitness(ctx)
+			}
 			w.mu.Lock()
 			if heard = w.heardAt >= listedAt; heard {
 				w.stations = stations
@@ -163,7 +164,7 @@ func (r *Registrar) hearsWitness(ctx context.Context) bool {
 	w, wanted := &r.witnesses, r.Now()
 	task.Lock(ctx, &w.asking)
 	defer w.asking.Unlock()
-	earlier := r.hearKeepers()
+	earlier, _ := r.hearKeepers()
 	if r.heardWitness() || w.askedAt >= wanted { // all who have waited share one answer
 		return r.heardWitness()
 	}
