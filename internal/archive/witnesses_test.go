@@ -44,6 +44,8 @@ func TestAnOriginWhoseViewersStayNeedsNoEarlierKeeper(t *testing.T) {
 		}
 	}()
 	must(t, s.addOneAs(east))
+	time.Sleep(tick)
+	s.awaitSync() // for which the origin hears a keeper, with the viewer there
 	s.replaceAllKeepers()
 	must(t, s.addOneAs(east))
 	s.awaitSync()

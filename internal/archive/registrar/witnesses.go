@@ -26,7 +26,9 @@ var errDeserted = fmt.Errorf("%w: none of the origin's earlier keepers and viewe
 type witnesses struct {
 	mu      sync.Mutex
 	keepers map[identity.Key]bool
-	viewers []identity.ID
+	// nextViewers were there at nextAt. They become viewers once a witness has been heard since.
+	viewers, nextViewers []identity.ID
+	nextAt               time.Duration
 	// heardAt is when one was last heard, and renewedAt is what that was when keepers was set.
 	heardAt, renewedAt time.Duration
 	// needed says that the keepers are enough to have taken a revocation.
@@ -62,11 +64,14 @@ func (r *Registrar) HearViewers(viewers []identity.ID) {
 	w, keepers := &r.witnesses, r.lastHeard()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(w.nextViewers) > 0 && w.heardAt >= w.nextAt {
+		w.viewers, w.nextViewers = w.nextViewers, nil
+	}
+	if len(w.nextViewers) == 0 {
+		w.nextViewers, w.nextAt = viewers, r.Now()
+	}
 	if slices.ContainsFunc(viewers, func(id identity.ID) bool { return slices.Contains(w.viewers, id) }) {
 		w.renew(r.Now(), keepers)
-	}
-	if len(viewers) > 0 && r.heardWitnessWithin(r.Tick/2) {
-		w.viewers = viewers
 	}
 }
 
