@@ -63,6 +63,7 @@ func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
 	for range 3 {
 		s.addKeeper(nil)
 	}
+	s.vouch() // that the origin, which hears no earlier keeper, is no snapshot
 	s.addFrame(2000)
 	s.add(map[string][]byte{"later": noise(10)})
 	viewer := s.addViewer("viewer")
