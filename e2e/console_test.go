@@ -42,6 +42,14 @@ func chunkRecord(size int) string {
 	return fmt.Sprintf(`{"event":"chunk","size":%d}`+"\n", size) + stamp + strings.Repeat(" ", size-len(stamp))
 }
 
+// floodChunks is how many postFlood sends.
+const floodChunks = 40
+
+// postFlood sends chunks that are too large for viewers, all at once. The archive takes only the first few.
+func postFlood(t *testing.T, origin *node) {
+	postBody(t, origin, "/source", strings.Repeat(chunkRecord(800_000), floodChunks))
+}
+
 func postBody(t *testing.T, origin *node, path, body string) {
 	t.Helper()
 	request, err := http.NewRequest(http.MethodPost, origin.HTTP+path, strings.NewReader(body))
@@ -103,12 +111,15 @@ func TestConsoleKeepsItsTotalsAndChartsOverARestart(t *testing.T) {
 	p.waitText("warnings", "Lower the encoder's bitrate")
 	p.waitText("archived", "4 of 4 seconds")
 	p.waitTextGone("warnings", "Lower the encoder's bitrate")
-	postBody(t, origin, "/source", strings.Repeat(chunkRecord(1<<20), 8)) // a flood, of which the archive takes only the start
+	postFlood(t, origin)
 	p.waitText("warnings", "The archive lacks")
 	var status struct{ Archive archive.Status }
-	origin.getJSON("/status", &status)
+	eventually(t, "each second to be counted", func() bool {
+		origin.getJSON("/status", &status)
+		return status.Archive.Origin.ChunksDropped+status.Archive.Origin.ChunksArchived == 4+floodChunks
+	})
 	dropped := status.Archive.Origin.ChunksDropped
-	archived := fmt.Sprintf("%d of 12 seconds", 12-dropped)
+	archived := fmt.Sprintf("%d of %d seconds", 4+floodChunks-dropped, 4+floodChunks)
 	p.waitText("archived", archived)
 	p.refuseText("at-risk", "Nothing is at risk")
 

@@ -188,7 +188,7 @@ func TestSecondsThatAPowerCutTookJustAfterADropAreCounted(t *testing.T) {
 	origin := startOrigin(t, "--listen", ownPort(t))
 	first := testChunk('a', time.Now())
 	postBody(t, origin, "/source", fmt.Sprintf(`{"event":"chunk","size":%d}`+"\n%s", len(first), first))
-	postBody(t, origin, "/source", strings.Repeat(chunkRecord(1<<20), 16)) // a flood, of which the archive takes only the start
+	postFlood(t, origin)
 	feed(t, origin, 'b')
 	played := recordPlayed(t, startViewer(t, origin.Link))
 	eventually(t, "chunks after the drops", func() bool {
@@ -268,7 +268,7 @@ func TestSecondsThatWereDroppedForTheRateAreNotCountedAgainAsLost(t *testing.T) 
 	modest := publish(t, origin.RTMPURL, "-s", "160x90", "-b:v", "50k", "-maxrate", "50k", "-b:a", "16k")
 	startViewer(t, origin.Link).waitState("live")
 	modest.kill()
-	postBody(t, origin, "/source", strings.Repeat(chunkRecord(1<<20), 16)) // a flood, of which the archive takes only the start
+	postFlood(t, origin)
 	eventually(t, "some seconds to be dropped", func() bool { return origin.originArchive().Origin.Dropped >= 4 })
 	origin.stop()
 	origin = origin.restart()
