@@ -343,6 +343,9 @@ func (o *Origin) SetArchiving(uploading, keepsUp bool) {
 // SetKeepers gives the addresses that bulletins draw from. An empty list changes nothing.
 func (o *Origin) SetKeepers(addrs []netip.AddrPort) { o.node.SetKeepers(addrs) }
 
+// Children describes those that the origin feeds.
+func (o *Origin) Children() []ChildStatus { return o.down.Children.Status() }
+
 // Status implements Node.
 func (o *Origin) Status(now unit.Instant) Status {
 	s := o.status(now)

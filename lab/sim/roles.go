@@ -140,6 +140,11 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 			for task.Sleep(ctx, time.Second) {
 				if p := a.process; p != nil && p.origin.Full.Acting() != nil {
 					p.origin.Full.Acting().SetArchiving(feed.Uploading(), feed.KeepsUp())
+					var viewers []identity.ID
+					for _, child := range p.origin.Full.Acting().Children() {
+						viewers = append(viewers, child.Peer)
+					}
+					r.HearViewers(viewers)
 				}
 				// An origin that has just lost its list of keepers would give a worse link than the last.
 				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.Freshness.CaughtUp() {

@@ -98,8 +98,17 @@ func (r *Registrar) hearKeepers() (earlier []*placement.Keeper, newcomers bool) 
 	return earlier, len(earlier) < len(keepers)
 }
 
-// watchWitnesses follows the keepers, and which stations a later disk may have revoked.
+// watchWitnesses keeps them up to date. It calls them itself if there are newcomers, or the roll call leaves them all out.
 func (r *Registrar) watchWitnesses(ctx context.Context) {
+	for task.Sleep(ctx, r.Tick/3) {
+		if _, newcomers := r.hearKeepers(); newcomers || !r.witnessesStay(r.Tick+callEvery) {
+			r.hearsWitness(ctx)
+		}
+	}
+}
+
+// watchStations follows which stations a later disk may have revoked.
+func (r *Registrar) watchStations(ctx context.Context) {
 	w := &r.witnesses
 	for ctx.Err() == nil {
 		listedAt, stations := r.Now(), map[string]bool{}
@@ -111,9 +120,6 @@ func (r *Registrar) watchWitnesses(ctx context.Context) {
 			stations = nil
 		}
 		for heard := false; !heard && task.Sleep(ctx, r.Tick/3); {
-			if _, newcomers := r.hearKeepers(); newcomers || !r.witnessesStay(r.Tick+callEvery) { // the roll call may leave all witnesses out
-				r.hearsWitness(ctx)
-			}
 			w.mu.Lock()
 			if heard = w.heardAt >= listedAt; heard {
 				w.stations = stations
@@ -130,7 +136,10 @@ func (r *Registrar) awaitWitness(ctx context.Context, station identity.Key) erro
 		w.mu.Lock()
 		unlisted := w.stations != nil && !w.stations[file]
 		w.mu.Unlock()
-		return unlisted && r.authorisedSince(file) || r.hearsWitness(ctx), nil
+		if unlisted && r.Deserted() && r.authorisedSince(file) {
+			return true, nil
+		}
+		return r.hearsWitness(ctx) || unlisted && r.authorisedSince(file), nil // the disk comes last, since it may hang
 	})
 }
 
