@@ -37,7 +37,8 @@ func TestAPauseOutlastsARestartOfUmbra(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	p.waitText("state", "Paused")
 	p.press(" ")
-	p.waitText("state", "Not live")
+	// It goes on with what the page had loaded, or at live if the restart came first.
+	eventually(t, "the picture to go on", func() bool { return p.text("state") != "Paused" })
 	p.click("#go-live")
 	p.waitFresh("the pause")
 }

@@ -52,9 +52,14 @@ func TestAViewerGoesBackToAMarkerFromBeforeItJoinedAndKeepsItsPlace(t *testing.T
 	waitArchived(t, origin, 14)
 	origin.control("announce", `{"text":"Glasses on","seconds":600}`, http.StatusNoContent)
 
-	for name, viewer := range map[string]*node{"program": startViewer(t, origin.Link), "site": site} {
+	for name, start := range map[string]func(*testing.T) *node{
+		"program": func(t *testing.T) *node { return startViewer(t, origin.Link) },
+		"site":    func(*testing.T) *node { return site },
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			starting := time.Now() // which may be minutes after the marker
+			viewer := start(t)
 			p := openPrepared(t, viewer.HTTP, noteLanding)
 			p.waitFresh("opening the page")
 			joined := time.Now()
@@ -74,6 +79,8 @@ func TestAViewerGoesBackToAMarkerFromBeforeItJoinedAndKeepsItsPlace(t *testing.T
 			p.look("timeline-past-" + name)
 			p.click("#full-screen")
 			p.waitUntil("document.fullscreenElement")
+			eval[string](p, `location.hash = "#at=%d"`, starting.UnixMilli())
+			p.waitPast("the seconds before the viewer joined", starting.Add(-5*time.Second))
 			eventually(t, "the keepers' seconds to lead into the viewer's own", func() bool {
 				if state, note, said := p.text("state"), p.text("curtain-title"), p.text("announcement"); state != "Not live" || strings.Contains(note, "missing") || said != "Glasses on" {
 					t.Fatalf("in the past the page says %q and %q, and announces %q", state, note, said)

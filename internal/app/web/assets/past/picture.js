@@ -49,6 +49,10 @@ export class PastPicture extends Screen {
   #aimMs = NaN;
   /** Its position, from when that is known until the video is sent there. */
   #aimS = NaN;
+  /** The segments before the aim wait with their offsets, so that the video does not begin to play them. @type {[Segment, number][] | undefined} */
+  #leadIn;
+  /** The second that was placed last. @type {Second & {lengthS: number, startS: number, offsetS: number} | undefined} */
+  #last;
   #failures = 0;
   /** What to say when the video gets to a position. @type {(Note & {atS: number})[]} */
   #notes = [];
@@ -76,13 +80,14 @@ export class PastPicture extends Screen {
   go(atMs, paused) {
     const seek = ++this.#seek;
     [this.#aimMs, this.#aimS, this.#notes, this.#note, this.#trouble, this.#fedAtMs] = [atMs, NaN, [], undefined, "", performance.now()];
-    const source = this.#source = new VideoSource(this.video, (failed) => {
+    [this.#leadIn, this.#last] = [[], undefined];
+    this.#source = new VideoSource(this.video, (failed) => {
       if (seek !== this.#seek) return;
       this.failed ||= failed;
       this.#moveToAim(false);
     });
     this.start(paused);
-    this.#play(seek, source, atMs);
+    this.#play(seek, atMs);
   }
 
   /** Leaves the video to another picture. */
@@ -112,50 +117,59 @@ export class PastPicture extends Screen {
     return this.#note && now < this.#note.untilMs ? this.#note : undefined;
   }
 
-  /** Fills the video for one seek. @param {number} seek @param {VideoSource} source @param {number} atMs */
-  async #play(seek, source, atMs) {
-    const { video } = this, isCurrent = () => seek === this.#seek;
+  /** Fills the video for one seek. @param {number} seek @param {number} atMs */
+  async #play(seek, atMs) {
     let second = await this.#past.startFor(atMs);
-    for (; !second && isCurrent(); second = await this.#past.startFor(atMs)) {
+    while (!second && seek === this.#seek) {
       this.#trouble = this.#past.trouble || "Nothing of the show has been archived.";
       await pause(2 * RETRY_MS);
+      second = await this.#past.startFor(atMs);
     }
-    /** The segments before the aim wait, so that the video does not begin to play them. @type {[Segment, number][] | undefined} */
-    let leadIn = [];
-    /** @type {Second & {lengthS: number, startS: number, offsetS: number} | undefined} */
-    let last;
-    const release = (/** @type {number} */ aimS) => {
-      this.#aimS = aimS;
-      for (const [segment, offsetS] of leadIn ?? []) source.add(segment, offsetS);
-      leadIn = undefined;
-    };
-    while (second && isCurrent()) {
+    while (second && seek === this.#seek) {
       const segment = await this.#load(second, seek);
-      if (!isCurrent()) return;
-      if (segment) {
-        // A program that has restarted begins its timeline again.
-        const offsetS = !last ? 0 : segment.startS + last.offsetS > last.startS ? last.offsetS : last.startS + last.lengthS - segment.startS;
-        const [startS, lengthS, intoS] = [segment.startS + offsetS, segment.endS - segment.startS, (atMs - second.timeMs) / 1000];
-        const note = last ? noteBetween(last, second) : atMs && intoS < -UNEVEN_S ? this.#notThere() : undefined;
-        if (note && intoS < 0) this.#notes.push({ ...note, atS: startS });
-        last = { ...second, lengthS, startS, offsetS };
-        source.keepFrom(video.currentTime - BEHIND_S);
-        if (leadIn) leadIn.push([segment, offsetS]);
-        else source.add(segment, offsetS);
-        if (leadIn && intoS < lengthS) release(startS + Math.max(0, intoS));
-      }
-      const done = second;
-      for (second = undefined; !second && isCurrent(); ) {
-        if (this.failed) return this.#passFailure();
-        const isFull = !leadIn && last && last.startS > (this.#aimS || video.currentTime) + AHEAD_S;
-        if (!isFull && (second = await this.#past.after(done)) || !isCurrent()) break;
-        if (!isFull && !last) return this.#onCaughtUp();
-        if (!isFull && last && leadIn) release(last.startS);
-        if (!isFull && this.#hasRunDry()) return this.#onCaughtUp();
-        await pause(LOOK_EVERY_MS);
-        if (isCurrent()) this.#moveToAim(!isFull);
-      }
+      if (segment && seek === this.#seek) this.#place(second, segment, atMs);
+      second = await this.#waitForNext(second, seek);
     }
+  }
+
+  /** Gives the video a second's segment, after the last one. @param {Second} second @param {Segment} segment @param {number} atMs the aim */
+  #place(second, segment, atMs) {
+    const last = this.#last;
+    // A program that has restarted begins its timeline again.
+    const offsetS = !last ? 0 : segment.startS + last.offsetS > last.startS ? last.offsetS : last.startS + last.lengthS - segment.startS;
+    const [startS, lengthS, aimIntoS] = [segment.startS + offsetS, segment.endS - segment.startS, (atMs - second.timeMs) / 1000];
+    const note = last ? noteBetween(last, second) : atMs && aimIntoS < -UNEVEN_S ? this.#notThere() : undefined;
+    if (note && aimIntoS < 0) this.#notes.push({ ...note, atS: startS });
+    this.#last = { ...second, lengthS, startS, offsetS };
+    this.#source?.keepFrom(this.video.currentTime - BEHIND_S);
+    if (!this.#leadIn) return this.#source?.add(segment, offsetS);
+    this.#leadIn.push([segment, offsetS]);
+    if (aimIntoS < lengthS) this.#endLeadIn(startS + Math.max(0, aimIntoS));
+  }
+
+  /** @param {number} aimS */
+  #endLeadIn(aimS) {
+    for (const [segment, offsetS] of this.#leadIn ?? []) this.#source?.add(segment, offsetS);
+    [this.#leadIn, this.#aimS] = [undefined, aimS];
+  }
+
+  /**
+   * Gives the next second once the video has room for it and somebody has it, or nothing if this seek is over.
+   * @param {import("./seconds.js").Held} second
+   * @param {number} seek
+   */
+  async #waitForNext(second, seek) {
+    for (; seek === this.#seek; await pause(LOOK_EVERY_MS)) {
+      const last = this.#last;
+      if (this.failed) return void this.#passFailure();
+      if (last && !this.#leadIn && last.startS > (this.#aimS || this.video.currentTime) + AHEAD_S) continue;
+      const next = await this.#past.after(second);
+      if (next || seek !== this.#seek) return next;
+      if (!last || this.#hasRunDry()) return void this.#onCaughtUp();
+      if (this.#leadIn) this.#endLeadIn(last.startS);
+      else this.#moveToAim(true);
+    }
+    return undefined;
   }
 
   /** @returns {Note} */
@@ -189,7 +203,7 @@ export class PastPicture extends Screen {
 
   #hasRunDry() {
     const { video } = this, starved = !video.paused && video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA;
-    return starved && Number.isNaN(this.#aimS) && (this.showing ? bufferedEnd(video) - video.currentTime < 1 : performance.now() - this.#fedAtMs > RETRY_MS);
+    return starved && !this.#leadIn && Number.isNaN(this.#aimS) && (this.showing ? bufferedEnd(video) - video.currentTime < 1 : performance.now() - this.#fedAtMs > RETRY_MS);
   }
 
   /** The decoder would refuse the same pictures again, so each try goes further, until one is past the next keyframe. */
