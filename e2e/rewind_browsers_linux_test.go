@@ -153,11 +153,8 @@ func (w *watcher) returnToLive(what string) glance {
 	return w.within(returnWithin, "returning to live "+what, glance.isLive)
 }
 
-// With UMBRA_LARGE_TESTS set, it is timed, and runs beside no other test.
+// With UMBRA_LARGE_TESTS set, it is timed. It runs beside no other test, since a starved encoder leaves no live picture to return to.
 func TestPagesGoBackAndReturnInEveryBrowser(t *testing.T) {
-	if !onQuietMachine {
-		t.Parallel()
-	}
 	for _, program := range []string{browser.Chromium, browser.Firefox} {
 		for _, page := range []string{"program", "site"} {
 			t.Run(program+"/"+page, func(t *testing.T) { goBackAndReturn(t, program, page) })

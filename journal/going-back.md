@@ -34,10 +34,14 @@ These were measured on 32 cores with a load of over 100, so they are upper bound
 | The program's page, in Chromium and in Firefox | 51 to 168 ms, and 101 to 258 ms | 131 to 439 ms, and 243 to 462 ms |
 | The site, in Chromium and in Firefox | 101 to 629 ms, and 86 to 1,013 ms | 101 to 162 ms, and 181 to 296 ms |
 
+Later runs were worse. With the race detector, going back took up to 0.9 s and returning up to 1.7 s. At a load of 300, going back took up to 2.2 s, and three of the four cases failed for want of a live picture.
+With keyframes 8 s apart, at a load of 200, going back took 0.8 to 3.6 s, since the decoder must get through all that lies before the moment. No quiet machine has been measured.
+
 - The site's node keeps the chunks since a recent keyframe, and gives them to the decoder that returns. Otherwise a return would wait for the next keyframe, which with OBS's default is up to 8 s away.
 - The timeline's code, 22 kB, loads after the first picture. What must come before it, with the rest of this release, took the download from 789,800 to 802,642 bytes.
   Leaving the program's styles and sentences out of the site brought that to 789,213.
 - Over 17 minutes at 2 Mbps, the site's storage levelled off at 218 MB, its WebAssembly at 18.9 MB, and the page's heap stayed between 3 and 16 MB.
+- A program with a page open took 1 to 3 MB more than one of the sixth release beside it. One reading in nine was 10 MB more, just after a return on the starved machine.
 
 ## Wrong guesses
 
