@@ -29,7 +29,11 @@ Comparing two quarters of a second is not enough either: the lead passes through
 
 A queue that drains at under 4/3 of real time is not awaited, since viewers would have no picture for minutes. Nor is one whose timestamps begin at zero awaited for over 3 s, since it may be a file.
 Such pictures carry the doubt that the queue is up to a minute long, until the lead has been level for 4 s. Viewers then say "behind", and an end within that minute has the video set aside.
-A pipe gets no such doubt. It has no line that could stretch a queue out, and with the doubt a fast camera's age was 60 s too high.
+
+That doubt first hit cameras too. One that ran 6% fast was "behind" after 18 s, and after a break it never came back on air, since its lead is never level. Any above 1.25% would have met that.
+And a pipe first got no doubt at all, so a queue of 12 s that `ssh` brought at twice real time passed for live. The sizes of the pictures tell the two apart (`arrivals.pacer`): a line brings small ones sooner.
+A source that began in about real time and keeps a pace of its own has no queue, and a pipe that gains at the pace of its bytes has one. Requiring that proof from every camera failed with real ffmpeg,
+whose noisy pictures were all of one size. So without it, a source whose timestamps begin at zero is a camera. An encoder that is short of processor time, and works off a backlog into a pipe, still passes for a fast camera.
 
 `holds` stays. It warns of a fast source, and lets a pipe catch up whose head start ended in silence, as a stream of segments does.
 

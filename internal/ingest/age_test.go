@@ -208,7 +208,11 @@ func TestTheAgeOfAFastCamerasPicturesIsToldInFull(t *testing.T) {
 	for _, speed := range []float64{1.05, 30. / 25, 1.4, 2, 3, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := newRig(t), time.Now()
-			if err := pipeAt(r, stream, 100, speed); err != nil {
+			send := func() error { return pipeAt(r, stream, 100, speed) }
+			if speed >= 2 { // an even flow of bytes that gains so fast is a queue on a line
+				send = func() error { return pipePictures(r, stream, func(stamp float64) float64 { return stamp / speed }) }
+			}
+			if err := send(); err != nil {
 				t.Fatal(err)
 			}
 			r.wantWarning(codeFast)

@@ -54,7 +54,8 @@ func (l *lead) add(at time.Time, stamp elementary.Stamp, longestStep time.Durati
 
 // queue is what is known of the queue with which an encoder has connected.
 type queue struct {
-	lead lead
+	lead     lead
+	arrivals arrivals // as they came off the line, however long the origin has held them since
 	// wasRunning says that the timestamps show the encoder to have run before it connected.
 	wasRunning bool
 	// followsHeld says that it has found an older encoder being held back.
@@ -74,6 +75,8 @@ type queue struct {
 	replaying bool
 	// level is the lead at which the queue seemed to have drained. One that goes on to gain on that has more, by an unknown amount.
 	level time.Duration
+	// beganCalm says that it came in about real time when the look ended.
+	beganCalm bool
 	// settled says that no more of a queue is expected.
 	settled bool
 }
@@ -116,8 +119,13 @@ func (s *session) lookAt(p heldPicture) {
 		}
 	}
 	if !q.settled {
+		before, size := q.lead.video, 0
+		for _, unit := range p.units {
+			size += len(unit)
+		}
 		q.lead.add(at, p.stamp, q.longestStep())
-		if q.over && at.Sub(q.lead.rise.grewAt) >= levelFor {
+		q.arrivals.add(at, q.lead.video-before, size)
+		if q.over && (at.Sub(q.lead.rise.grewAt) >= levelFor || q.keepsOwnPace()) {
 			s.settleQueue()
 		}
 	}
@@ -226,10 +234,12 @@ func (s *session) endLook(why lookEnd) {
 	s.bytes.callIfWaiting(0, nil)
 	q.over, q.found = true, q.lead.most
 	q.ahead = q.followsHeld && why != drained && (why == hungUp || q.found > maxAhead)
-	// A pipe has no line that could stretch a queue out, so what keeps gaining there is a file or a fast camera.
-	isFile := !q.wasRunning && (why == hungUp || q.found > maxQueued || why == outwaited && !s.reconnects) || s.recording
+	// What keeps gaining in a pipe is a file or a fast camera, unless it shows that a line feeds the pipe.
+	hasLine := s.reconnects || why == outwaited && len(q.arrivals) > 0 && q.arrivals.span() >= calmFor && q.arrivals.pacer() == pacedByBytes
+	isFile := !q.wasRunning && (why == hungUp || q.found > maxQueued || why == outwaited && !hasLine) || s.recording
+	q.beganCalm = why == drained
 	q.dated = why == drained || !q.ahead && !isFile && (q.found <= leastHold || q.wasRunning && q.found <= maxQueued)
-	if q.settled = why == notLookedAt || why == hungUp || !s.reconnects || isFile; isFile {
+	if q.settled = why == notLookedAt || why == hungUp || !hasLine || isFile; isFile {
 		q.found = 0
 	}
 	if why != outwaited {
@@ -262,6 +272,17 @@ func (s *session) settleQueue() {
 		s.pace.due = s.pace.due.Add(-time.Since(s.bytes.came.at))
 	}
 	q.settled = true
+}
+
+// keepsOwnPace reports whether a source that gains a little is a camera with a fast clock, whose pictures come as they are made.
+// A queue comes as fast as the line carries it, and so small pictures sooner than large ones. If all are of one size, nothing tells
+// the two apart. An encoder whose very first picture came at that pace is then taken for a camera.
+func (q *queue) keepsOwnPace() bool {
+	if !q.beganCalm || q.mayHaveMore() || q.arrivals.span() < lookFor {
+		return false
+	}
+	pacer := q.arrivals.pacer()
+	return pacer == pacedByTimestamps || pacer == pacerUnknown && !q.wasRunning
 }
 
 // mayHaveMore reports whether an unknown part of the queue is still with the encoder.

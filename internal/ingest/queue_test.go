@@ -107,6 +107,71 @@ func TestAQueueThatCannotBeAwaitedPassesForNoYoungerThanItIs(t *testing.T) {
 	}
 }
 
+func TestACameraWhoseClockIsALittleFastHasNoQueue(t *testing.T) {
+	t.Parallel()
+	evenSizes := encode(t, "-f lavfi -i color=s=32x32:r=25 "+x264+"-g 1 -t 60")
+	for _, film := range [][]byte{filmOf(t, 60, 0), filmOf(t, 60, 100), evenSizes} {
+		for _, speed := range []float64{1.02, 1.1} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				r.connect("", film, func(second float64) float64 { return second / speed })
+				for i, m := range r.made() {
+					if m.start.Unread > noticeable {
+						t.Fatalf("at %.2f times real time, second %d may be from a queue: %+v", speed, i, m.start)
+					}
+				}
+			})
+		}
+	}
+}
+
+// overALine is draining for a line that carries a film's bytes at some multiple of their rate.
+func overALine(film []byte, queued, speed float64) func(float64) float64 {
+	var starts []float64 // of the pictures, in bytes
+	for i, packet := range slices.Collect(slices.Chunk(film, 188)) {
+		if packet[1]&0x5f == 0x41 && packet[2] == 0 {
+			starts = append(starts, float64(188*i))
+		}
+	}
+	rate := speed * float64(len(film)) * 25 / float64(len(starts))
+	return func(second float64) float64 {
+		return max(starts[min(len(starts)-1, int(second*25+0.5))]/rate, second-queued)
+	}
+}
+
+func TestAQueueOnALineWithLittleToSpareIsNotTakenForAFastCamera(t *testing.T) {
+	t.Parallel()
+	const queued = 10
+	film := filmOf(t, 40, 100)
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		r.connect("", film, overALine(film, queued, 1.1))
+		if last := r.made()[39]; last.oldest().After(began.Add((39 - queued) * time.Second)) {
+			t.Errorf("its last second passes for younger than it is: %+v", last.start)
+		}
+	})
+}
+
+func TestAQueueThatDrainsSlowlyThroughAPipePassesForNoYoungerThanItIs(t *testing.T) {
+	t.Parallel()
+	const queued = 12
+	film := filmOf(t, 50, 0)
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		if err := pipePictures(r, film, overALine(film, queued, 2)); err != nil {
+			t.Fatal(err)
+		}
+		for i, m := range r.made() {
+			if younger := m.oldest().Sub(began.Add(time.Duration(i-queued) * time.Second)); younger > noticeable {
+				t.Fatalf("second %d passes for %v younger than it is: %+v", i, younger, m.start)
+			}
+		}
+		if last := r.made()[49]; last.began.Sub(last.oldest()) > harmlessHold {
+			t.Errorf("its last second may be %v old", last.began.Sub(last.oldest()))
+		}
+	})
+}
+
 func TestASlowQueueOfAnEncoderThatWasHereBeforeIsInNoDoubt(t *testing.T) {
 	t.Parallel()
 	before, after := filmOf(t, 5, 95), filmOf(t, 40, 100)
