@@ -25,6 +25,13 @@ A keyframe depends on none, so there the new run's record must name the old run,
 | Keep the gap, and add a count of lost seconds | A program that resets its decoder at each gap would still lose the pictures up to the next keyframe. |
 | Drop the gap for opaque chunks too | They have no pictures, so only places and dates would speak for them. A gap is the safe answer. |
 
+The chunk's line has `follows` there, so that a reader can tell such a jump from a skip. The hub proves it anew from the two chunks. Copying the last number would have vouched for any skip.
+
+Takeovers with keyframes 0.7 and 1.4 s apart, whose chunks are long and short by turns, showed two more faults. A run's last chunk was taken to last a second, so one of 0.2 s displaced the backup's next as `unaired`.
+The export lacked 1.4 s in 2 of 21 takeovers. Its count of pictures now gives its length. And after two takeovers within a second, only the twin that was not chosen named the chunk before, which made a false gap.
+
+A cut to a keyframe that is older than the last picture is a `step-back`, with exit status 0, since the records prove it. Dropping either side's overlap would have lost pictures that viewers played.
+
 ## The replay goes on at a keyframe inside a chunk
 
 The catalogue does not say which chunks have one. A new fact there would help no stored archive, so the replay reads the chunks after each gap, as `export` does, and both cut with `Content.FromKeyframe`.

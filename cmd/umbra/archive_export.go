@@ -125,14 +125,14 @@ func (p *picked) export(out string, numbers numbering, continues []bool, pauses 
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	var written []chain.Place
-	hasLast := false
+	hasLast, steps := false, stepFinder{clocks: numbers.clocks}
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)
 		return f
 	}, func(it catalogue.Item, f *fetched) error {
-		add := mp4.Add
-		if continues[0] && hasLast {
+		add, goesOn := mp4.Add, continues[0] && hasLast
+		if goesOn {
 			add = mp4.Continue
 		}
 		continues, hasLast, done = continues[1:], f.err == nil, done+it.Size
@@ -141,6 +141,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool, pauses 
 			return nil
 		}
 		written = append(written, it.Place())
+		steps.add(it.Place(), f.Bytes(), goesOn)
 		if err := add(it.Seq, f.Bytes()); err != nil {
 			return err
 		}
@@ -150,6 +151,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool, pauses 
 		return gaps, err
 	}
 	gaps = p.reportGaps(numbers.gaps(written))
+	p.reportStepsBack(steps.found)
 	report, err := mp4.Finish()
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return gaps, err

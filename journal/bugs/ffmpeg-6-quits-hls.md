@@ -15,6 +15,10 @@ So behind a cache ffmpeg 6 still needs `-max_reload 1000`.
 But it quit when its gateway failed while the encoder was away (3 of 3), because an answer that has begun cannot come from the other gateway. An outside test then showed that nginx had no old copy to give it while neither gateway answered, so that it quit even with that flag.
 It also lost a second at a frozen gateway, and of two versions of ffmpeg 6 only one was kept waiting. The old fault has a way out, and the new one had none.
 
+**Tried with a mock server.** A playlist listed a segment of one empty `free` box for each second of an outage of 8 s. ffmpeg with `-max_reload 3` then played all 240 frames, where it had quit after 120, and a cache can serve such segments.
+But each takes a sequence number. Gateways that are late by different amounts would number the next real segment differently, and ffmpeg skips one whose number it has passed. That would turn an early end into a silent loss, so it was not built.
+Refusing ffmpeg 6 would also refuse it with `-max_reload 1000`, since its requests are the same.
+
 **Test.** TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway, and TestAnImpatientFFmpegOutlastsARestartOfTheEncoder with ffmpeg. TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache is expected to fail.
 
 **Cost.** A waiting player holds a connection.

@@ -14,11 +14,15 @@ func (s *second) goesOnFrom(last *second) bool {
 	case s.reel.first != nil && s.reel.first == last.reel.first && last.reel.from < s.reel.from && s.reel.from <= last.end():
 		return true
 	}
-	before := s.Seq - 1
-	if s.before == nil {
-		before = s.run.after
+	follows := func(twin *second) bool {
+		before := twin.Seq - 1
+		if twin.before == nil {
+			before = twin.run.after
+		}
+		return !twin.Break && slices.Contains(last.slot.numbers, before)
 	}
-	return !s.Break && last.slot != nil && slices.Contains(last.slot.numbers, before)
+	// Its twins begin with the same picture, so their records speak for it.
+	return !s.Break && last.slot != nil && (follows(s) || s.slot != nil && s.slot != last.slot && slices.ContainsFunc(s.slot.twins, follows))
 }
 
 // inDecodingOrder moves each chunk that has no keyframe up to the pictures that it needs, if another source has come between them.

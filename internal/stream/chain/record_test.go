@@ -185,3 +185,26 @@ func BenchmarkShowOfFourHoursWithTwentyTakeovers(b *testing.B) {
 		Show(places)
 	}
 }
+
+// With keyframes 1.4 s apart, long and short chunks alternate. The first origin dies after a short one, and the backup archives the next, which nobody saw.
+func TestAShortLastChunkDisplacesNothingAfterItsOwnEnd(t *testing.T) {
+	places := recorded(Record{After: chunk.Number(1, 4)}, stretch{7, 1, 1, 0, "abcd"}, stretch{7, 2, 5, 0, "Efg"})
+	for i, tenths := range []int{0, 12, 14, 26, 28, 40, 42} {
+		places[i].Time = unit.Instant(tenths) * unit.Instant(time.Second/10)
+		if places[i].Count = 36; i%2 == 1 {
+			places[i].Count, places[i].Keyframe = 6, false
+		}
+	}
+	expect(t, places, "abcdefg", "")
+}
+
+// The second run shows one chunk, and the third begins with a copy of it.
+func TestTheShowGoesOnThroughTwoTakeoversInASecond(t *testing.T) {
+	places := recorded(Record{After: chunk.Number(2, 3)}, stretch{7, 1, 1, 0, "ab"}, stretch{7, 2, 3, 2, "c"}, stretch{7, 3, 3, 2, "Cde"})
+	places[2].Link = Record{After: chunk.Number(1, 2)}.Link()
+	places[4].Keyframe = false
+	part := PartOf(places, Options{Clocks: ClocksOf(places)})
+	if lettersOf(part.Show) != "abcde" || slices.Contains(part.Continues[1:], false) {
+		t.Errorf("the show is %s, and goes on at %v", lettersOf(part.Show), part.Continues)
+	}
+}

@@ -116,13 +116,21 @@ func (c calendar) twinOf(n *second) (twin *second) {
 // One that the run of x has too is another second, whatever its date.
 func (c calendar) displaces(x *second) bool {
 	middle := x.at.Add(x.length / 2)
-	elsewhen := func(y *second) bool { return middle < y.at || middle >= y.at.Add(y.length) }
+	elsewhen := func(y *second) bool { return middle < y.at || middle >= y.at.Add(y.shownFor()) }
 	for _, y := range c.near(middle) {
 		if y.slot.seen && x.mayDiffer(y) && !slices.ContainsFunc(y.slot.twins, elsewhen) && !y.slot.has(x.run) {
 			return true
 		}
 	}
 	return false
+}
+
+// shownFor is the chunk's length. No later date gives that of a run's last chunk, so it is reckoned by its count of pictures, at the pace of the one before.
+func (s *second) shownFor() time.Duration {
+	if s.next != nil && s.next.Follows(s.Place) || !s.countsOn() || s.Count == 0 {
+		return s.length
+	}
+	return min(s.length, s.before.length*time.Duration(s.Count)/time.Duration(s.before.Count))
 }
 
 // hasNoHole reports whether the show goes on unbroken wherever a chunk that was signed late may belong.
