@@ -21,7 +21,7 @@ const corrected = "west/corrected/0"
 
 // correct has the station add its folder with these bytes in the file, or with new ones. Each
 // call has a new receipt if forgetful, as on another computer. It returns the bytes.
-func (s *show) correct(content []byte, forgetful bool) []byte {
+func (s *show) correct(content []byte, forgetful bool, args ...string) []byte {
 	dir := filepath.Join(s.dir, "west.files", "corrected")
 	if content == nil {
 		content = s.noteSent(sent{item: corrected, due: s.now()}, 100_000)
@@ -29,9 +29,8 @@ func (s *show) correct(content []byte, forgetful bool) []byte {
 	must(s.t, os.MkdirAll(dir, 0o777))
 	must(s.t, os.WriteFile(filepath.Join(dir, "0"), content, 0o666))
 	must(s.t, os.Chtimes(filepath.Join(dir, "0"), time.Time{}, s.began.Add(-time.Hour)))
-	var args []string
 	if forgetful {
-		args = []string{"--receipt", filepath.Join(s.t.TempDir(), "receipt")}
+		args = append(args, "--receipt", filepath.Join(s.t.TempDir(), "receipt"))
 	}
 	must(s.t, s.addFolder(s.ctx, "west", dir, args...))
 	return content
@@ -99,7 +98,7 @@ func (s *show) settleOrder(heal func(), last []byte) {
 		})
 	})
 	s.fetchCorrected(s.link)
-	s.correct(last, true)
+	s.correct(last, true, "--revert") // as the message about an unknown order says
 	if f := s.fetchCorrected(s.archiveLink()); f.unordered || f.sha256 != hash(last) {
 		s.t.Errorf("after the right version was added again, get gave %s; order unknown: %v", f.sha256, f.unordered)
 	}
