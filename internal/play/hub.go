@@ -30,14 +30,15 @@ var errClosed = errors.New("the viewer is shutting down")
 
 // event is one record of /played.
 type event struct {
-	kind     string // record.State, record.Gap or record.Chunk
-	picture  chunk.Picture
-	state    playout.State
-	from, to uint64 // the numbers that a gap or a chunk accounts for
-	chunk    *chunk.Chunk
-	overlaps bool      // the chunk begins with pictures that have been played
-	follows  uint64    // as in record.Record
-	at       time.Time // when the hub got it
+	kind      string // record.State, record.Gap or record.Chunk
+	picture   chunk.Picture
+	state     playout.State
+	from, to  uint64 // the numbers that a gap or a chunk accounts for
+	chunk     *chunk.Chunk
+	overlaps  bool      // the chunk begins with pictures that have been played
+	follows   uint64    // as in record.Record
+	at        time.Time // when the hub got it
+	liveUntil time.Time // when the chunk will be too old for the state "live"; zero if that is not known
 }
 
 // passTo returns what a player should get after the event.
@@ -60,27 +61,29 @@ type Hub struct {
 	// VLC needs changes of picture in a form of its own.
 	vlcCache, vlcTSCache segmentCache
 
-	mu      sync.Mutex
-	events  []event
-	oldest  position               // before events[0]
-	newest  position               // after the last event
-	first   [chunk.Pictures]uint64 // the first number ever accounted for
-	chunks  int                    // in events
-	bytes   int                    // in events
-	status  Status
-	chooser mixer.Chooser // for its figures. Each segmentCache has one of its own.
-	finders [chunk.Pictures]overlapFinder
-	last    [chunk.Pictures]*chunk.Chunk
-	closed  bool
-	changed chan struct{} // closed at the next event; nil while nobody waits
+	mu            sync.Mutex
+	events        []event
+	oldest        position               // before events[0]
+	newest        position               // after the last event
+	first         [chunk.Pictures]uint64 // the first number ever accounted for
+	chunks        int                    // in events
+	bytes         int                    // in events
+	status        Status
+	chooser       mixer.Chooser // for its figures. Each segmentCache has one of its own.
+	finders       [chunk.Pictures]overlapFinder
+	last          [chunk.Pictures]*chunk.Chunk
+	nextLiveUntil time.Time // for the next chunk
+	closed        bool
+	changed       chan struct{} // closed at the next event; nil while nobody waits
 }
 
 // position is a place between two events, with what a reader there knows.
 type position struct {
 	index uint64 // how many events came before
 	// The small picture's state is empty until the viewer first turns to it.
-	state [chunk.Pictures]playout.State
-	next  [chunk.Pictures]uint64 // the number after the last one accounted for; zero before any
+	state     [chunk.Pictures]playout.State
+	next      [chunk.Pictures]uint64    // the number after the last one accounted for; zero before any
+	liveUntil [chunk.Pictures]time.Time // of the last event
 }
 
 // beginning is the position before the first event.
@@ -97,6 +100,9 @@ func (p position) playerState() playout.State {
 
 func (p *position) pass(e event) {
 	p.index++
+	if e.kind != record.Gap {
+		p.liveUntil[e.picture] = e.liveUntil
+	}
 	if e.kind == record.State {
 		p.state[e.picture] = e.state
 	} else {
@@ -164,6 +170,14 @@ func (h *Hub) Chunk(c *chunk.Chunk) {
 	h.add(event{kind: record.Chunk, from: c.Seq, to: c.Seq, chunk: c})
 }
 
+// LiveUntil says when the next chunk, of either picture, will be too old for the state "live". /played then
+// says "behind" by itself, because on an overloaded computer the tree's own word can take seconds to get here.
+func (h *Hub) LiveUntil(t time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.nextLiveUntil = t
+}
+
 // Small returns what takes the small picture, while that stands in for the full one.
 func (h *Hub) Small() playout.Sink { return sink{h, chunk.Small} }
 
@@ -216,6 +230,7 @@ func (h *Hub) add(e event) {
 		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
 	case e.kind == record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
+		e.liveUntil, h.nextLiveUntil = h.nextLiveUntil, time.Time{}
 		e.overlaps = h.finders[e.picture].overlaps(e.chunk)
 		e.follows, h.last[e.picture] = h.joinedTo(e), e.chunk
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
 
@@ -17,14 +18,33 @@ const (
 	// promptWithin. One is too few, since the system's buffers may still be full.
 	promptWithin  = 500 * time.Millisecond
 	catchUpChunks = 3
+	// treeLateAfter is how long a reader leaves it to the tree to say that the viewer is behind.
+	treeLateAfter = 100 * time.Millisecond
 )
 
 // readerPace turns the viewer's state into that of one reader of /played, which
 // is behind also when the viewer is live and the reader takes its chunks late.
 type readerPace struct {
-	viewer  playout.State
-	told    playout.State
-	toCatch int // prompt chunks still needed to count as live
+	viewer    playout.State
+	told      playout.State
+	toCatch   int       // prompt chunks still needed to count as live
+	liveUntil time.Time // of the last event
+}
+
+// overdueAt returns when the reader is behind if nothing more comes, and false if that is unknown or the viewer is not live.
+func (p *readerPace) overdueAt() (time.Time, bool) {
+	return p.liveUntil.Add(treeLateAfter), p.viewer == playout.Live && !p.liveUntil.IsZero()
+}
+
+// firstOverdue returns when the state of either picture must next be looked at.
+func firstOverdue(paces *[chunk.Pictures]readerPace) time.Time {
+	first := time.Now().Add(time.Hour)
+	for _, p := range paces {
+		if at, known := p.overdueAt(); known && p.told == playout.Live && at.Before(first) {
+			first = at
+		}
+	}
+	return first
 }
 
 // recordsFor returns the records to send for an event.
@@ -40,8 +60,11 @@ func (p *readerPace) recordsFor(e event, now time.Time) (records []event) {
 	default:
 		p.toCatch = catchUpChunks
 	}
+	if e.kind != record.Gap { // the chunk after it tells
+		p.liveUntil = e.liveUntil
+	}
 	state := p.viewer
-	if state == playout.Live && p.toCatch > 0 {
+	if at, known := p.overdueAt(); state == playout.Live && p.toCatch > 0 || known && !now.Before(at) {
 		state = playout.Behind
 	}
 	if state != p.told {

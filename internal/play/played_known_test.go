@@ -2,9 +2,10 @@ package play
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http/httptest"
+	"regexp"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,17 +62,17 @@ func TestPlayedLosesNoPictureAtATakeoverOutOfStep(t *testing.T) {
 
 // The tree's node is busy with one long turn, while the rest of the program runs.
 func TestPlayedSaysBehindThoughTheTreeIsBusy(t *testing.T) {
-	played := playedDuring(t, func(h *Hub) {
-		h.Chunk(chunkOf(1, []byte("the last chunk")))
-		time.Sleep(playout.MaxLag + 2*time.Second)
-	})
-	_, after, found := bytes.Cut(played, []byte("the last chunk"))
-	if !found {
-		t.Fatalf("it sent %q", played)
+	const left = 5 * time.Second
+	for wait, want := range map[time.Duration]string{left: "live first next", left + time.Second/2: "live first behind live next"} {
+		played := playedDuring(t, func(h *Hub) {
+			for i, content := range []string{"first", "next"} {
+				time.Sleep(time.Duration(i) * wait)
+				h.LiveUntil(time.Now().Add(left))
+				h.Chunk(chunkOf(uint64(1+i), []byte(content)))
+			}
+		})
+		if got := regexp.MustCompile(`live|behind|first|next`).FindAllString(string(played), -1); strings.Join(got, " ") != want {
+			t.Errorf("with %v between the chunks, it sent %q", wait, played)
+		}
 	}
-	var seen error
-	if !bytes.Contains(after, []byte(playout.Behind)) {
-		seen = errors.New("10 s after the last chunk it still says live")
-	}
-	knownbug.Open(t, "A viewer on an overloaded computer can say on `/played` that it is behind a second or two later than promised.", seen)
 }

@@ -72,15 +72,20 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 		}
 		return nil
 	}
-	for picture := range chunk.Pictures {
-		if send(event{kind: record.State, picture: picture, state: at.state[picture]}) != nil {
-			return
+	sendStates := func() (err error) {
+		for picture := range chunk.Pictures {
+			err = errors.Join(err, send(event{kind: record.State, picture: picture, state: at.state[picture], liveUntil: at.liveUntil[picture]}))
 		}
+		return err
 	}
-	for h.wait(r.Context(), at) == nil {
-		e, ok := h.read(&at)
-		if ok && send(e.whole()) != nil {
+	for err := sendStates(); err == nil; {
+		err = h.waitUntil(r.Context(), at, firstOverdue(&paces))
+		if r.Context().Err() != nil {
 			return
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			err = sendStates()
+		} else if e, ok := h.read(&at); ok {
+			err = send(e.whole())
 		}
 	}
 }

@@ -53,6 +53,8 @@ type Config struct {
 	SmallSink playout.Sink
 	// WholeSmall is pictures.ViewerConfig.WholeSmall.
 	WholeSmall playout.Sink
+	// LiveFor is pictures.ViewerConfig.LiveFor.
+	LiveFor func(time.Duration)
 	// One of Viewer and Origin is set. New fills in its Self, Seed and Carrier, and a Verifier if it has none.
 	Viewer *tree.ViewerConfig
 	Origin *failover.BroadcasterConfig
@@ -147,7 +149,7 @@ func New(cfg Config) (*Peer, error) {
 		p.viewer = *cfg.Viewer
 		p.newViewer = func() tree.Node {
 			rand.Read(p.viewer.Seed[:])
-			return pictures.NewViewer(p.now, pictures.ViewerConfig{ViewerConfig: p.viewer, Small: cfg.SmallSink, WholeSmall: cfg.WholeSmall}, e)
+			return pictures.NewViewer(p.now, pictures.ViewerConfig{ViewerConfig: p.viewer, Small: cfg.SmallSink, WholeSmall: cfg.WholeSmall, LiveFor: cfg.LiveFor}, e)
 		}
 		p.node = p.newViewer()
 	}

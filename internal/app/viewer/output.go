@@ -99,6 +99,12 @@ func (o *output) noteEnded(ended bool) {
 
 func (o *output) Gap(from, to uint64) { o.events <- func() { o.hub.Gap(from, to) } }
 
+// liveFor comes before each chunk, in either picture.
+func (o *output) liveFor(d time.Duration) {
+	until := time.Now().Add(d)
+	o.events <- func() { o.hub.LiveUntil(until) }
+}
+
 func (o *output) Play(c *chunk.Chunk) {
 	o.events <- func() {
 		o.note(played{Seq: max(c.Seq, o.last.Seq), Proof: c.Proof[:]})

@@ -135,7 +135,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
-		Sink: out, SmallSink: smallOutput{out}, WholeSmall: v.gatewaysSmallSink(),
+		Sink: out, SmallSink: smallOutput{out}, WholeSmall: v.gatewaysSmallSink(), LiveFor: out.liveFor,
 		Stream: func(channel io.ReadWriteCloser, from netip.AddrPort) {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},

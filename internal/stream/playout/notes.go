@@ -6,16 +6,25 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
-// notesLast is how far the stream may go on without its notes before they are void, as after a restart of the origin. They are repeated far more often.
+// notesLast is how much of the stream may come without its notes before they are void. They are repeated far more often.
 const notesLast = 15 * time.Second
 
 // KeepNotes takes any verified slice, and reports whether it holds the newest notes.
 func (p *Player) KeepNotes(s *chunk.Slice) bool {
 	newest := s.Marks&chunk.Notes != 0 && (p.notes == nil || s.Pos > p.notes.Pos)
 	if newest {
-		p.notes = s
+		p.notes, p.notesAge = s, 0
 	}
 	return newest
+}
+
+// ageNotes takes a new slice. An outage or a change of run counts as a second, because the next repeat is as far off after it as ever.
+func (p *Player) ageNotes(s *chunk.Slice) {
+	if last := p.agedTo; last == nil || s.Pos > last.Pos {
+		if p.agedTo = s; last != nil {
+			p.notesAge += min(s.Time.Sub(last.Time).Abs(), time.Second)
+		}
+	}
 }
 
 // NotesSlice returns the newest slice of notes, or nil. They may be void.
@@ -30,7 +39,7 @@ func (p *Player) Notes() []byte {
 		if p.notes.Run != p.Clock.Run && (tip == nil || tip.Run != p.notes.Run) {
 			return nil
 		}
-	case tip.Time.Sub(p.notes.Time).Abs() > notesLast:
+	case p.notesAge > notesLast:
 		return nil
 	}
 	shown, _ := chunk.SplitNotes(p.notes.Payload())

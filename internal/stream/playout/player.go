@@ -63,6 +63,8 @@ type Player struct {
 	other     *Player      // the same viewer's in the other picture, or nil
 	resumeAt  unit.Instant // unless it is zero, the first chunk is to be the first that was signed after it
 	notes     *chunk.Slice
+	notesAge  time.Duration // how much of the stream has come since, up to agedTo
+	agedTo    *chunk.Slice
 	next      chunk.Pos // the first slice not yet looked at
 	wasHeld   bool      // when playWhole last ran
 	recent    chain.Played
@@ -202,6 +204,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if p.Store.tip != nil && !p.Store.inEpoch(s) {
 		p.playWhole(now) // before the new epoch replaces them
 	}
+	p.ageNotes(s)
 	p.KeepNotes(s)
 	p.offAir.note(s)
 	if s.Run != p.Clock.stream.run {

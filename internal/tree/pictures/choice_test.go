@@ -361,3 +361,29 @@ func TestANarrowLineDropsTheSmallPictureOnceTheFullOneIsBack(t *testing.T) {
 		t.Errorf("the line carried both pictures for %v more", h.smallSlot)
 	}
 }
+
+func TestEachChunkComesWithTheTimeForWhichItIsLive(t *testing.T) {
+	h := newHome(t, fastLine)
+	var told []time.Duration
+	cfg := h.viewer.cfg
+	cfg.LiveFor = func(d time.Duration) {
+		told = append(told, d)
+		h.expectLag(playout.MaxLag - d)
+	}
+	h.viewer = NewViewer(h.now, cfg, eye{h.below, h, chunk.Full})
+	h.run(10)
+	h.viewer.SaveData(h.now, true)
+	h.run(10)
+	h.expect(chunk.Small, SavingData)
+	if len(told) < len(h.seconds) {
+		t.Errorf("it told of %d chunks, and played %d seconds", len(told), len(h.seconds))
+	}
+}
+
+// expectLag checks a lag against that of a viewer on a fast line, in either picture.
+func (h *home) expectLag(lag time.Duration) {
+	h.Helper()
+	if lag < 900*time.Millisecond || lag > 2500*time.Millisecond {
+		h.Errorf("after %v, the lag is given as %v", h.passed, lag)
+	}
+}

@@ -27,6 +27,9 @@ type screen struct {
 	// began returns when the chunk began that a picture has just played, on the local clock, and how much later that may have been.
 	began func(chunk.Picture) (unit.Instant, time.Duration)
 
+	liveFor func(time.Duration) // may be nil
+	now     unit.Instant        // of the last Advance
+
 	shown      uint64 // the newest number, in either picture
 	admitted   bool   // the full picture has played
 	fullState  playout.State
@@ -49,7 +52,7 @@ type screen struct {
 }
 
 func newScreen(full playout.Sink, cfg ViewerConfig) screen {
-	s := screen{full: full, small: cfg.Small, whole: cfg.WholeSmall, shown: cfg.Played, told: Unused, meant: Unused}
+	s := screen{full: full, small: cfg.Small, whole: cfg.WholeSmall, liveFor: cfg.LiveFor, shown: cfg.Played, told: Unused, meant: Unused}
 	s.lastSmall.Seq = cfg.Played
 	return s
 }
@@ -259,10 +262,17 @@ func (s *screen) passSmall(c played) {
 	}
 	s.reportSmallGap(c.at)
 	s.lastSmall, s.shown, s.smallPlayed, s.standsIn = c.at, max(s.shown, c.Seq), true, true
-	s.small.Play(c.Chunk)
+	s.play(s.small, c)
 	if live { // which is true of the screen only now
 		s.tellSmall(playout.Live)
 	}
+}
+
+func (s *screen) play(to playout.Sink, c played) {
+	if s.liveFor != nil {
+		s.liveFor(c.at.began.Add(playout.MaxLag).Sub(s.now))
+	}
+	to.Play(c.Chunk)
 }
 
 func waiting(state playout.State) bool { return state == playout.Joining || state == playout.Queued }
@@ -293,7 +303,7 @@ func (s fullSink) Play(c *chunk.Chunk) {
 	for smallShowed && len(s.spare) > 0 && s.spare[0].at.precedes(full.at) {
 		s.passOldestSpare()
 	}
-	s.full.Play(c)
+	s.play(s.full, full)
 	s.noteFull(full)
 	if smallShowed {
 		s.offerSpare()

@@ -1,6 +1,7 @@
 package pictures
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -190,4 +191,28 @@ func TestASaverHearsOfAPauseAndAnEndOnceThereIsNoSmallPicture(t *testing.T) {
 	h.sourceSilent = false
 	h.run(10)
 	h.expect(chunk.Full, "")
+}
+
+// The small picture repeats its notes every few seconds, and a viewer that returns to it may begin just after them.
+func TestASaverKeepsTheNotesWhenItFindsAReopenedShowLate(t *testing.T) {
+	for late := range 4 {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			h := newSaver(t)
+			h.notes = "Totality"
+			h.end()
+			h.cutsFull, h.cutsSmall = true, true
+			h.run(15)
+			h.restartOrigin(func(*tree.OriginConfig) {})
+			h.origin.Full.SetEnded(h.now, false)
+			h.run(float64(8 + late))
+			h.cutsFull, h.cutsSmall = false, false
+			for range 300 {
+				h.run(0.1)
+				if notes := string(h.viewer.Status(h.now).Notes); notes != h.notes {
+					t.Fatalf("after %v, its notes are %q", h.passed, notes)
+				}
+			}
+			h.expect(chunk.Small, SavingData)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
@@ -19,6 +20,8 @@ type ViewerConfig struct {
 	Small playout.Sink
 	// WholeSmall, if it is not nil, takes all of the small picture, as a gateway needs. The viewer then stays in that tree.
 	WholeSmall playout.Sink
+	// LiveFor, if it is not nil, is told before each chunk for the screen how much longer that is young enough for the state "live".
+	LiveFor func(time.Duration)
 	// SmallVerifier is nil except in the simulator, whose peers share their results.
 	SmallVerifier chunk.Verifier
 }
@@ -74,6 +77,7 @@ func (v *Viewer) Played() uint64 { return v.screen.shown }
 
 // Advance implements tree.Node.
 func (v *Viewer) Advance(now unit.Instant) unit.Instant {
+	v.screen.now = now
 	if v.saving() && !v.choice.forgoes && !v.screen.admitted && v.cfg.Small != nil {
 		v.choose(now) // before it asks for the full place that an answer may just have offered
 	}
