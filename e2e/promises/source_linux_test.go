@@ -70,11 +70,19 @@ func (w *world) runSource(origin *peer, began time.Duration, next func(s *source
 	s := &source{finished: make(chan struct{})}
 	w.workers.Go(func() {
 		var conn net.Conn
+		var token any
 		for due := began; w.ctx.Err() == nil; due += time.Second {
 			time.Sleep(due - w.now())
 			off := s.off.Load()
+			// It may have connected before the origin printed a new token, which its operator then gives it.
+			printed := origin.token.Load()
+			if conn != nil && token != printed {
+				conn.Close()
+				conn = nil
+				w.write(func(now time.Duration) { origin.unfed.set(now, true) })
+			}
 			if conn == nil && !off && w.now()-due < time.Second/2 {
-				conn = w.openSource(origin)
+				conn, token = openSource(origin, printed), printed
 			}
 			if c := next(s, due, conn != nil && !off); conn != nil && (off || w.sendChunk(conn, origin, c) != nil) {
 				conn.Close()
@@ -87,12 +95,12 @@ func (w *world) runSource(origin *peer, began time.Duration, next func(s *source
 	return s
 }
 
-func (w *world) openSource(origin *peer) net.Conn {
+func openSource(origin *peer, token any) net.Conn {
 	conn, err := net.Dial("tcp", origin.http)
 	if err != nil {
 		return nil
 	}
-	fmt.Fprintf(conn, "POST /source HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", origin.token.Load())
+	fmt.Fprintf(conn, "POST /source HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", token)
 	return conn
 }
 
