@@ -166,6 +166,7 @@ describes the product as it is today.
 - [An end grows old](an-end-grows-old.md)
 - [The counts say what they lack](counts-say-what-they-lack.md)
 - [Paths across a LAN](paths-across-a-lan.md)
+- [The viewer's states](viewer-states.md)
 
 ## Bugs
 

@@ -1,4 +1,4 @@
-// Package invariant holds a relay to the rules by which it gives out its slots: see "Joining" in docs/protocol.md.
+// Package invariant holds a relay to the rules by which it gives out its slots, and a viewer to those by which it asks for one: see docs/protocol.md.
 //
 // A Watch sees only the messages that pass in and out of one node, and the node's Status. It keeps its own account of
 // permits and children, and shares no state with the node. It asks for the Status only when a step has given or taken
@@ -7,6 +7,7 @@ package invariant
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -28,6 +29,8 @@ const (
 	SentAway      = "sent-away"
 	CutOff        = "child-cut-off"
 	WrongOrder    = "wrong-child-gives-way"
+	Unbooked      = "feed-not-booked"
+	OrphanIdle    = "orphan-asks-nobody"
 )
 
 // Breach is one broken rule.
@@ -56,6 +59,8 @@ type Watch struct {
 	leases   leases
 	sizes    map[identity.ID]int // of the children at the last look; it is kept for its memory
 	issued   permits
+	asking   asking
+	feeds    feeds
 
 	stamped, stampedBefore *wire.Bulletin // in the last two answers to its own requests for the time
 
@@ -71,6 +76,7 @@ type Watch struct {
 	evicted          []identity.ID
 	room             int
 	counterpart      *Watch    // of the same process in the other picture's tree, or nil
+	small            bool      // it is in the small picture's tree
 	rate             unit.Rate // of its picture
 }
 
@@ -86,8 +92,10 @@ func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: uni
 // Is says which node is watched. An origin that stands by may hand out its permits before it has sent a summary.
 func (w *Watch) Is(self identity.ID) { w.self = self }
 
-// Pair says that two watched nodes share one upload.
-func (w *Watch) Pair(counterpart *Watch) { w.counterpart, counterpart.counterpart = counterpart, w }
+// Pair says that w is the small picture's node, and shares one upload with its counterpart.
+func (w *Watch) Pair(counterpart *Watch) {
+	w.counterpart, counterpart.counterpart, w.small = counterpart, w, true
+}
 
 // Room returns the free slots that the node has last told its parent of. For a root, it is those that it last had.
 func (w *Watch) Room() int { return w.room }
@@ -100,12 +108,13 @@ func (w *Watch) TakeEvicted() (evicted []identity.ID) {
 
 // Received takes a packet that the node is about to get. What passes inside a building concerns no slot.
 func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
-	if wire.IsIndoors(p.Addr) {
+	if w.asking.heard(now, p); wire.IsIndoors(p.Addr) {
 		return
 	}
 	switch m := p.Msg.(type) {
 	case *wire.Attach:
 		w.asked = m
+		w.feeds.asked(p.Local, m)
 	case *wire.Report:
 		w.reporter = w.leases.onReport(now, p.Local, m)
 	case *wire.Bye:
@@ -118,10 +127,14 @@ func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
 
 // Sent takes a packet that the node has sent.
 func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
-	if wire.IsIndoors(p.Addr) {
+	if w.asking.said(now, p); wire.IsIndoors(p.Addr) {
 		return
 	}
 	switch m := p.Msg.(type) {
+	case nil:
+		if w.leases[p.Local] == nil && !slices.Contains(w.feeds.unleased, p.Local) {
+			w.feeds.unleased = append(w.feeds.unleased, p.Local)
+		}
 	case *wire.Report:
 		if m.Summary != nil {
 			w.self = m.Summary.Self.ID
@@ -139,6 +152,9 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 		w.stamped = w.stampedBefore // that was another peer's answer
 	case *wire.Reply, *wire.Leave, *wire.Bye:
 		w.acts, w.lookAt = append(w.acts, act{p.Local, m}), now
+		if _, replies := m.(*wire.Reply); replies {
+			delete(w.feeds.unanswered, p.Local)
+		}
 	}
 }
 
@@ -147,23 +163,24 @@ func (w *Watch) Quit() { w.quitting = true }
 
 // Step judges what the node has done since the last call.
 func (w *Watch) Step(now unit.Instant, node Node) []Breach {
-	if now < w.lookAt {
-		w.asked, w.reporter = nil, nil
-		return nil
+	w.breaches = nil
+	if now >= w.lookAt {
+		w.look(now, node)
 	}
-	return w.look(now, node)
+	w.asked, w.reporter = nil, nil
+	w.judgeAsking(now, node)
+	w.judgeFeeds(now, node)
+	return w.breaches
 }
 
-func (w *Watch) look(now unit.Instant, node Node) []Breach {
-	w.breaches = nil
+func (w *Watch) look(now unit.Instant, node Node) {
 	if len(w.leases) > 0 || w.answered() {
 		status := node.Status(now)
 		w.judge(now, &status)
 	}
-	if w.acts, w.asked, w.reporter, w.lookAt = nil, nil, nil, unit.Never; len(w.leases) > 0 {
+	if w.acts, w.lookAt = nil, unit.Never; len(w.leases) > 0 {
 		w.lookAt = now.Add(lookEvery)
 	}
-	return w.breaches
 }
 
 // answered reports whether the step has answered a request for the stream.
