@@ -56,6 +56,7 @@ func TestAConsoleThatHearsNoOtherOriginDoesNotSayThatViewersSeeIt(t *testing.T) 
 	backup.signal(syscall.SIGSTOP) // to the first origin, this looks like a cut of its own line
 	defer backup.signal(syscall.SIGCONT)
 	console.waitText("backup", "does not answer")
+	console.waitText("warnings", "viewers may be watching there")
 	console.waitText("viewers", "0")
 	console.enter("announce-text", "Glasses on")
 	console.waitText("announce-result", "no viewer is connected and the other origin does not answer")
@@ -65,6 +66,44 @@ func TestAConsoleThatHearsNoOtherOriginDoesNotSayThatViewersSeeIt(t *testing.T) 
 	console.waitText("viewers", "1")
 	console.enter("title", "Luxor")
 	console.waitText("programme-result", "anybody who watches there does not get it")
+}
+
+func TestTheConsoleShowsAnEndAfterATakeoverAsDone(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	feed(t, first, 'a')
+	feed(t, backup, 'a')
+	viewer := startViewer(t, first.Link)
+	viewer.waitState("live")
+	first.kill()
+	backup.waitActing(true)
+	console := openConsole(backup)
+	console.waitText("backup", "does not answer")
+	eval[bool](console, `(() => {
+		const send = fetch;
+		Object.assign(window, { answers: 0, errors: "" });
+		window.fetch = (path, options) => send(path, options).finally(() => /control.(end|reopen)/.test(path) && setTimeout(() => answers++, 200));
+		for (const output of document.querySelectorAll("#end-result, #reopen-result")) {
+			new MutationObserver(() => errors += output.textContent).observe(output, { childList: true, characterData: true, subtree: true });
+		}
+		return true;
+	})()`)
+	answered := func(count int) {
+		eventually(t, "the control's answer", func() bool { return eval[int](console, "answers") == count })
+	}
+
+	console.click("#end-button")
+	console.click("#end-dialog [value=yes]")
+	viewer.waitState("ended")
+	answered(1)
+	console.waitText("reopen", "ended for everybody who watches through this origin")
+	console.click("#reopen-button")
+	answered(2)
+	console.waitText("warnings", "has not confirmed that you ended or reopened")
+	if shown := eval[string](console, "errors"); shown != "" {
+		t.Errorf("both were done, and the console showed the error %q", shown)
+	}
 }
 
 func TestAnOriginThatStandsByReportsNoChangeOfTelescope(t *testing.T) {

@@ -193,26 +193,29 @@ func TestAnEndThatBothOriginsHaveIsSureFromTheStart(t *testing.T) {
 func TestAnOriginThatLostItsDiskTellsAnEndThatWasTakenBackFromALaterOne(t *testing.T) {
 	t.Parallel()
 	for _, keepersAfter := range []time.Duration{0, 5 * time.Second} {
-		for _, endsAgain := range []bool{false, true} {
+		for _, c := range []struct {
+			endedFor  time.Duration
+			endsAgain bool
+		}{{2 * time.Second, false}, {2 * time.Second, true}, {300 * time.Millisecond, false}, {300 * time.Millisecond, true}} {
 			w := newTwins(t)
 			w.watch(3)
 			w.first.node.SetEnded(w.now, true)
-			w.run(2 * time.Second)
+			w.run(c.endedFor)
 			w.isolate(w.backup.machine)
 			w.backup.node.SetEnded(w.now, false)
 			w.backup.Node = nil
 			w.run(time.Second)
-			if endsAgain {
+			if c.endsAgain {
 				w.first.node.SetEnded(w.now, true)
 			}
-			w.run(3 * time.Second)
+			w.run(3500 * time.Millisecond)
 			w.first.decisions, w.first.reserved = decision.Set{}, 0
 			w.start(w.first)
 			w.run(keepersAfter)
 			w.first.node.Learn(w.now, w.backup.decisions.All()...)
 			w.run(10 * time.Second)
-			if ended, _ := w.first.decisions.Ended(); ended != endsAgain {
-				t.Errorf("with keepers after %v and a later end %v, the origin has %v", keepersAfter, endsAgain, w.first.decisions.All())
+			if ended, _ := w.first.decisions.Ended(); ended != c.endsAgain {
+				t.Errorf("with keepers after %v and %+v, the origin has %v", keepersAfter, c, w.first.decisions.All())
 			}
 		}
 	}

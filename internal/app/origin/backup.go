@@ -179,8 +179,9 @@ func otherAbsent(b *httpapi.Backup) health.Warning {
 	}
 	absent := health.Warning{
 		Code: "backup-absent", Severity: health.Degraded,
-		Text:   other + " does not answer, so nothing can take over if this origin fails.",
-		Advice: "Start it again with its usual command. It stands by, and does not disturb the show.",
+		Text: other + " does not answer, so nothing can take over if this origin fails.",
+		Advice: "If it has stopped, start it again with its usual command. It stands by, and does not disturb the show. " +
+			"If it is running, a line between the two is down, and viewers may be watching there. Look at its console.",
 	}
 	if !b.Acting {
 		absent.Text = other + " does not answer. This origin takes over as soon as a viewer confirms that the show has stopped."

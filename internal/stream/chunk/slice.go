@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -74,21 +75,30 @@ type SliceHeader struct {
 	Index uint16       // slices since the chunk's first; zero between chunks
 	Time  unit.Instant // when it was signed, on the origin's clock
 	Rate  unit.Rate    // the stream's declared rate
-	// EndedFor is for how many whole seconds, at least, the end that an Ended slice tells of has stood.
+	// EndedFor is for how long, at least, the end that an Ended slice tells of has stood. It is a floating-point number of endSteps.
 	EndedFor uint16
 }
 
-// namesEnd is the bit which says that EndedFor travels in the place of an Index of zero. No chunk has that many slices.
-const namesEnd = 1 << 15
+const (
+	// namesEnd is the bit which says that EndedFor travels in the place of an Index of zero. No chunk has that many slices.
+	namesEnd = 1 << 15
+	// EndedFor is exact to an endStep, or to one part in 2,048, for a week.
+	endStep     = 10 * time.Millisecond
+	endMantissa = 11 // bits
+)
 
 // NameEnd has an Ended slice name the version of its end, as closely as EndedFor can.
 func (h *SliceHeader) NameEnd(version unit.Instant) {
-	h.EndedFor = uint16(min(max(h.Time.Sub(version)/time.Second, 0), namesEnd-1))
+	steps := uint64(max(h.Time.Sub(version)/endStep, 0))
+	shift := uint64(max(0, bits.Len64(steps)-endMantissa-1))
+	h.EndedFor = uint16(min(shift<<endMantissa+steps>>shift, namesEnd-1))
 }
 
 // EndedBy returns the latest version that the end of an Ended slice can have. Any reopening with a later one has taken that end back.
 func (h *SliceHeader) EndedBy() unit.Instant {
-	return h.Time.Add(-time.Duration(h.EndedFor) * time.Second)
+	shift := max(0, int(h.EndedFor>>endMantissa)-1)
+	steps := (int64(h.EndedFor) - int64(shift)<<endMantissa) << shift
+	return h.Time.Add(-time.Duration(steps) * endStep)
 }
 
 // Slice is a verified part of a chunk. It is immutable and may be shared.

@@ -128,8 +128,9 @@ export function showControls(status) {
     find("end-dialog", HTMLDialogElement).close();
     say("end-result", "", "plain");
   }
+  if (canEnd) say("reopen-result", "", "plain");
   find("end-button", HTMLButtonElement).disabled = !canEnd;
-  show({ reopen: status?.state === "ended" });
+  show({ "reopen": status?.state === "ended", "ended-here": status?.state === "ended" && !!status.directing?.end_unconfirmed });
   if (restarted && token.value) retryToken(run);
   else if (restarted) triedRun = run;
 }
@@ -139,12 +140,18 @@ onSubmit("unlock", async () => {
   await unlock();
   return "";
 });
+
+/** An end or a reopening that is not saved everywhere is in effect all the same. The warnings say who lacks it, for as long as that is so. @param {unknown} error */
+function unlessInEffect(error) {
+  if (!(error instanceof Refusal && error.status === 507)) throw error;
+}
+
 onSubmit("end", async () => {
   const seen = version;
-  if (await confirmed("end-dialog")) await control("end", {}, seen);
+  if (await confirmed("end-dialog")) await control("end", {}, seen).catch(unlessInEffect);
   return "";
 });
 onSubmit("reopen", async () => {
-  await control("reopen");
+  await control("reopen").catch(unlessInEffect);
   return "";
 });
