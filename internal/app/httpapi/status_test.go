@@ -12,7 +12,7 @@ import (
 
 func TestRelaysGiveTheirSeatsFromTheChildDown(t *testing.T) {
 	grandchild, _ := wire.Route(0).Through(2)
-	deeper, _ := grandchild.Through(wire.MaxSeat)
+	deeper, _ := grandchild.Through(wire.MaxLabel)
 	var p peer.Status
 	p.Children = []tree.ChildStatus{{Summary: &wire.Summary{
 		Totals: wire.Totals{Size: 9, Behind: 1, MaxDepth: 4},
@@ -23,7 +23,7 @@ func TestRelaysGiveTheirSeatsFromTheChildDown(t *testing.T) {
 		},
 	}}}
 	child := StatusOf(p).Children[0]
-	if want := []Relay{{[]int{2}, 5, 20}, {[]int{wire.MaxSeat, 2}, 2, 0}}; !reflect.DeepEqual(child.Relays, want) {
+	if want := []Relay{{[]int{2}, 5, 20}, {[]int{wire.MaxLabel, 2}, 2, 0}}; !reflect.DeepEqual(child.Relays, want) {
 		t.Errorf("relays are %v, want %v", child.Relays, want)
 	}
 	if want := (Subtree{Size: 9, Behind: 1, MaxDepth: 4}); child.Subtree != want {

@@ -44,7 +44,7 @@ const (
 	Browser
 	// AcceptsTCP says that the peer can be dialled over TCP wherever it is Open.
 	AcceptsTCP
-	// Booked says that the peer takes no further standbys or guests for now. Being refused would cost a browser, and the peer, a handshake.
+	// Booked says that the peer takes no further standbys or rendezvous clients for now. Being refused would cost a browser, and the peer, a handshake.
 	Booked
 )
 

@@ -5,32 +5,32 @@ import (
 	"time"
 )
 
-// Route leads from a peer to one of its descendants: the seat of each child on
+// Route leads from a peer to one of its descendants: the label of each child on
 // the way, first in the low bits. Zero is the peer itself.
 type Route uint64
 
-// A seat is written in digits of digitBits, lowest first. Each but the last has the bit moreDigits. Only a very fast relay needs more than one.
+// A label is written in digits of digitBits, lowest first. Each but the last has the bit moreDigits. Only a very fast relay needs more than one.
 const (
 	digitBits  = 6
 	moreDigits = 1 << (digitBits - 1)
 	maxDigits  = 10
 )
 
-// MaxSeat is the highest seat, which takes three digits; the lowest is 1.
-const MaxSeat = moreDigits*moreDigits*moreDigits - 1
+// MaxLabel is the highest label, which takes three digits; the lowest is 1.
+const MaxLabel = moreDigits*moreDigits*moreDigits - 1
 
 // Through returns the route from the parent of the peer that r starts at, which
-// sits in seat. It fails if the route does not fit, which ten low seats do.
-func (r Route) Through(seat uint16) (Route, bool) {
-	digit, fits := Route(seat%moreDigits), true
-	if seat >= moreDigits {
-		r, fits = r.Through(seat / moreDigits)
+// has the label. It fails if the route does not fit, which ten low labels do.
+func (r Route) Through(label uint16) (Route, bool) {
+	digit, fits := Route(label%moreDigits), true
+	if label >= moreDigits {
+		r, fits = r.Through(label / moreDigits)
 		digit |= moreDigits
 	}
 	return r<<digitBits | digit, fits && r>>((maxDigits-1)*digitBits) == 0
 }
 
-// Next returns the first seat on r, and the route from there.
+// Next returns the first label on r, and the route from there.
 func (r Route) Next() (uint16, Route) {
 	low, rest := uint16(r%moreDigits), r>>digitBits
 	if r&moreDigits == 0 {

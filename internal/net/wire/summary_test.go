@@ -8,24 +8,24 @@ import (
 
 func TestARouteLeadsBackDown(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seats := rapid.SliceOfN(rapid.Uint16Range(1, MaxSeat), 0, 11).Draw(t, "seats, from the bottom")
+		labels := rapid.SliceOfN(rapid.Uint16Range(1, MaxLabel), 0, 11).Draw(t, "labels, from the bottom")
 		var route Route
-		low := 0 // a high seat takes the room of two or three low ones
-		for i, seat := range seats {
-			for rest := seat; rest > 0; rest /= moreDigits {
+		low := 0 // a high label takes the room of two or three low ones
+		for i, label := range labels {
+			for rest := label; rest > 0; rest /= moreDigits {
 				low++
 			}
 			var ok bool
-			if route, ok = route.Through(seat); ok != (low <= 10) {
+			if route, ok = route.Through(label); ok != (low <= 10) {
 				t.Fatalf("hop %d fits: %v", i+1, ok)
 			} else if !ok {
 				return
 			}
 		}
-		for i := len(seats) - 1; i >= 0; i-- {
-			var seat uint16
-			if seat, route = route.Next(); seat != seats[i] {
-				t.Fatalf("hop %d is seat %d", i, seat)
+		for i := len(labels) - 1; i >= 0; i-- {
+			var label uint16
+			if label, route = route.Next(); label != labels[i] {
+				t.Fatalf("hop %d is label %d", i, label)
 			}
 		}
 		if route != 0 {

@@ -17,13 +17,13 @@ type Intent uint8
 
 // Intents. Those before Standby ask for the stream.
 const (
-	Join      Intent = iota // the slot of a permit, or a leaf's place if the joiner adds room
-	Climb                   // a free slot, or the place of a lesser peer
-	Displaced               // the same, or borrowed room: the old parent needs the slot
-	Rescue                  // the same, and only from a peer that has newer data
-	Need                    // a Rescue with little time left before a lost chunk: a newer leaf gives way
-	Standby                 // a promise to consider a Rescue
-	Guest                   // only a lane to an assistant, which times the guest's upload or introduces others to it
+	Join       Intent = iota // the slot of a permit, or a leaf's place if the joiner adds room
+	Climb                    // a free slot, or the place of a lesser peer
+	Displaced                // the same, or borrowed room: the old parent needs the slot
+	Rescue                   // the same, and only from a peer that has newer data
+	Need                     // a Rescue with little time left before a lost chunk: a newer leaf gives way
+	Standby                  // a promise to consider a Rescue
+	Rendezvous               // only a lane to a rendezvous peer, which times the asker's upload or introduces others to it
 )
 
 // Feeds reports whether the intent asks for the stream.

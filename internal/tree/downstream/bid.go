@@ -27,7 +27,7 @@ func (b *bid) judge() (ledger.Terms, *child) {
 	book := b.node.Account.Ledger
 	moving := b.node.Account.Overdraft()
 	switch {
-	case b.node.Quitting || b.Len() >= wire.MaxSeat:
+	case b.node.Quitting || b.Len() >= wire.MaxLabel:
 		return ledger.Refused, nil
 	case b.room() > 0 && (b.favoured() || b.Intent != wire.Join && b.promisedTo(b.asker.ID, b.Intent) >= 0 && b.room() > b.slowMoves()):
 		return ledger.InBudget, nil

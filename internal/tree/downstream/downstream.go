@@ -202,9 +202,9 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
-	n.RendezvousClients = d.requests.clients(wire.Guest)
-	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Guest, d.Subtree.booked)
-	d.Subtree.TakesClients = n.MostClients(wire.Guest) > n.Limits.MaxClients && !d.requests.booked(wire.Guest, false)
+	n.RendezvousClients = d.requests.clients(wire.Rendezvous)
+	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Rendezvous, d.Subtree.booked)
+	d.Subtree.TakesClients = n.MostClients(wire.Rendezvous) > n.Limits.MaxClients && !d.requests.booked(wire.Rendezvous, false)
 	d.Late = d.source.Late(now)
 	d.tellUplink(now)
 	if !n.Position.IsRoot() {

@@ -23,7 +23,7 @@ type requests struct {
 }
 
 func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
-	if m.Intent > wire.Guest || int8(m.Try-l.try) <= 0 || !l.requests.Take(now, 8*tuning.AttachRate, 1, tuning.AttachBurst) {
+	if m.Intent > wire.Rendezvous || int8(m.Try-l.try) <= 0 || !l.requests.Take(now, 8*tuning.AttachRate, 1, tuning.AttachBurst) {
 		return
 	}
 	l.try = m.Try

@@ -24,10 +24,10 @@ func RendezvousClientsOn(upload unit.Rate) int { return min(int(upload/uploadPer
 // Each dial to a rendezvous client costs its rendezvous peer a handshake. So in a crowd, open peers take rendezvous clients in proportion to their upload, less what their joiners need.
 func (n *Node) MostClients(kind wire.Intent) int {
 	crowd := n.Counterpart != nil && n.Position.Audience > tuning.StandbyCrowd
-	if kind == wire.Guest && n.Position.IsRoot() && n.Counterpart != nil && n.Position.Audience > tuning.LargeCrowd {
+	if kind == wire.Rendezvous && n.Position.IsRoot() && n.Counterpart != nil && n.Position.Audience > tuning.LargeCrowd {
 		return leastClients
 	}
-	if kind != wire.Guest || n.Position.IsRoot() || !n.Conns.NAT.Open() {
+	if kind != wire.Rendezvous || n.Position.IsRoot() || !n.Conns.NAT.Open() {
 		return n.Limits.MaxClients
 	}
 	most := RendezvousClientsOn(n.Uplink.Capacity()) - clientsPerJoiner*n.Full().Joiners

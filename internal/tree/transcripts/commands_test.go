@@ -223,7 +223,7 @@ func (w *network) ask(c command) {
 func (w *network) flood(c command) {
 	h, to := c.hostOrNew(), c.named("to")
 	if h.program == nil {
-		h.program = newScripted(h, to, wire.Attach{Try: 1, Intent: wire.Guest})
+		h.program = newScripted(h, to, wire.Attach{Try: 1, Intent: wire.Rendezvous})
 	}
 	s := h.program.(*scripted)
 	for i := range int(c.number("count", 1)) {

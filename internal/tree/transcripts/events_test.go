@@ -12,7 +12,7 @@ import (
 var (
 	intents = map[wire.Intent]string{
 		wire.Join: "join", wire.Climb: "climb", wire.Displaced: "move", wire.Rescue: "rescue",
-		wire.Need: "need", wire.Standby: "standby", wire.Guest: "rendezvous",
+		wire.Need: "need", wire.Standby: "standby", wire.Rendezvous: "rendezvous",
 	}
 	answers  = map[wire.Answer]string{wire.Granted: "granted", wire.Full: "full", wire.Stale: "stale", wire.Descendant: "would make a loop"}
 	purposes = map[wire.Purpose]string{wire.ToJoin: "to join", wire.ToReattach: "for a new parent", wire.ToLookAround: "for its address or the time", wire.ToRestock: "for permits"}

@@ -14,7 +14,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// Rendezvous is a peer that keeps a connection to this node (see wire.Guest). A node with no place needs one to time
+// Rendezvous is a peer that keeps a connection to this node (see wire.Rendezvous). A node with no place needs one to time
 // its upload and to test its reach, and a relay behind a NAT needs an open one to introduce others to it.
 type Rendezvous struct {
 	booking
@@ -29,7 +29,7 @@ type LAN interface{ OnLAN(c *conn.Conn) bool }
 
 // Init prepares r, which must not be copied afterwards.
 func (r *Rendezvous) Init(c Config, lan LAN) {
-	r.init(c, wire.Guest, r)
+	r.init(c, wire.Rendezvous, r)
 	r.lan = lan
 }
 
