@@ -43,3 +43,39 @@ func TestWithTheOriginOffGetGivesAFolderButCannotSayThatItIsWhole(t *testing.T) 
 	o.refused("may have more or newer items", "get", link, "east", "west", "--out", out)
 	o.expectFiles(os.DirFS(out), o.files)
 }
+
+// The backup has archived a file among keepers of its own. They are all off when the first origin and its keepers return.
+func TestGetCannotSayThatAFolderIsWholeByAnOriginThatHasMissedTheOthersWork(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	o := &observatory{t: t, origin: first, files: map[string][]byte{}}
+	early := startKeepers(t, first, 3)
+	o.add("east", map[string][]byte{"early.fits": []byte("early")})
+	late := startKeepers(t, first, 3)
+	startViewer(t, first.Link).waitState("source-idle")
+	eventually(t, "six keepers and the backup", func() bool {
+		var s struct{ Archive struct{ Keepers int } }
+		first.getJSON("/status", &s)
+		return s.Archive.Keepers == 6 && backup.pair().Present
+	})
+	first.kill()
+	backup.waitActing(true)
+	archiveCommand(t, 0, "get", first.Link, "east", "--out", t.TempDir()) // a takeover alone leaves no doubt
+	for _, keeper := range early {
+		keeper.kill()
+	}
+	o.origin, backup.data = backup, backup.Data
+	o.add("east", map[string][]byte{"late.fits": []byte("late")})
+	for _, n := range append(late, backup) {
+		n.kill()
+	}
+	first = first.startAgain()
+	for _, keeper := range early {
+		keeper.restart()
+	}
+	eventually(t, "the early file to be listed", func() bool {
+		listed, _ := umbra(t, "archive", "ls", first.Link).Output()
+		return bytes.Contains(listed, []byte("early.fits"))
+	})
+	o.refused("may have more or newer items", "get", first.Link, "east", "--out", t.TempDir())
+}

@@ -15,7 +15,7 @@ import (
 const acceptDoubt = "accept-doubt"
 
 var (
-	errNotCurrent  = errors.New("the archive may have more or newer items, since it has not been closed and no origin answers")
+	errNotCurrent  = errors.New("the archive may have more or newer items, since it has not been closed and an origin does not answer")
 	errUnsureDates = errors.New("the times may have picked the wrong seconds of the show")
 	errUnsureAir   = errors.New("it is unknown whether some of the chunks were on air")
 )

@@ -26,6 +26,9 @@ func (r *Remote) ConfirmPatience() time.Duration {
 	return originTimeout
 }
 
+// MayLackOtherOrigin reports whether the last origin that a search read is one of two, and has had no word from the other since its start.
+func (r *Remote) MayLackOtherOrigin() bool { return r.otherSilent.Load() }
+
 // readOrigin reads the origin to its end, and has it confirm the list if it can.
 func (s *search) readOrigin(ctx context.Context, origin rpc.Contact) {
 	err := s.readAll(ctx, origin)
@@ -37,6 +40,7 @@ func (s *search) readOrigin(ctx context.Context, origin rpc.Contact) {
 		return
 	}
 	reply, err := rpc.Confirm.Call(ctx, s.Endpoint, origin, s.ConfirmPatience())
+	s.otherSilent.Store(err == nil && reply.OtherSilent)
 	if err != nil || !reply.Current {
 		return
 	}

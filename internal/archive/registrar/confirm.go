@@ -47,6 +47,7 @@ func (r *Registrar) confirm(ctx context.Context, patience time.Duration) bool {
 
 func (r *Registrar) answerConfirm(ctx context.Context, _ rpc.Contact, patience time.Duration) (reply rpc.ConfirmReply, _ error) {
 	reply.Current = r.confirm(ctx, min(patience, rpc.MaxConfirmPatience))
+	reply.OtherSilent = r.checkpointer.isPaired() && !r.partnerHasAnswered()
 	if reply.Current {
 		reply.Heads = r.Catalogue.Heads()
 	}

@@ -89,6 +89,14 @@ func (r *Registrar) partnerAnswers() bool {
 	return p.at.Addr.IsValid() && r.Now()-p.heardAt < r.Tick*2/confersPerTick
 }
 
+// partnerHasAnswered reports whether it ever has in this run.
+func (r *Registrar) partnerHasAnswered() bool {
+	p := &r.partner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.heardAt != 0
+}
+
 // standing is the part of a report that says how much this origin knows.
 func (r *Registrar) standing() rpc.Report {
 	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load(), HasOwnHistory: r.hasOwnHistory() || !r.unwatched.Load()}
