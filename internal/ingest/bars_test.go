@@ -13,7 +13,7 @@ func TestABarredEncoderIsRefusedAndNotBlamedForItsKey(t *testing.T) {
 	var released atomic.Bool
 	r.bars = func() bool { return !released.Load() }
 	failing(t, good+"-t 20 -f flv "+r.RTMPURL(r.listenRTMP()))
-	r.wantWarning(codeWrongKey, "RTMP", "has the stream key")
+	r.wantWarning(codeWrongKey, "RTMP", "has the right key")
 
 	addr, encrypted, plain := r.listenSRT(), srt.DefaultConfig(), srt.DefaultConfig()
 	encrypted.Passphrase, plain.StreamId = testKey, testKey
