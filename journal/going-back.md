@@ -16,6 +16,8 @@ which gave up the viewer's place, muted the sound and left full screen. The page
 | | **Chunks with their signed headers** | Chosen. They can be passed on later. Making a segment again costs milliseconds. |
 | Where, in a program? | Files with names | Not built. They would be a stored format, and a crash would leave up to 1 GB behind. |
 | | **Files of 30 chunks that have no name** | Chosen. The system deletes them. A restart loses the store, and the keepers then have those seconds. |
+| From when, in a program? | From its start | Taken out. A thousand viewers on one machine would write 230 GB at 2 Mbps, and a Raspberry Pi that feeds VLC would wear out its card for nothing. |
+| | **From when its page is first opened** | Chosen. The last ten chunks wait in memory, where the player's hub has them anyway, so the store also has the page's first picture. |
 | How does a program serve it? | Each segment by itself, as the replay does | Not built. The replay needs 600 lines for the joins, and knows no small picture. |
 | | **One `Feed` for each page that looks back** | Chosen. Both pages then share the player, and a decoder goes from the keepers' seconds into the viewer's own with no join. |
 

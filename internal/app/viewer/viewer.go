@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/netip"
 
 	"umbra/internal/app/daemon"
@@ -213,7 +214,12 @@ func (v *viewer) route(token string) {
 	} else if v.cfg.Headless {
 		v.Web.Handle("/", web.Handler(web.Keeper))
 	} else {
-		v.Web.Handle("/", web.Handler(web.Viewer))
+		pages := web.Handler(web.Viewer)
+		v.Web.Handle("/", pages)
+		v.Web.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+			v.past.Start()
+			pages.ServeHTTP(w, r)
+		})
 		httpapi.Control(v.Web, "save-data", v.setSaveData)
 		v.hub.Register(v.Web.ServeMux)
 		(&past.Server{Store: v.past, Archive: v.keeper.ShowReader()}).Register(v.Web.ServeMux)

@@ -2,6 +2,7 @@ package past
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -80,6 +83,52 @@ func TestADamagedChunkIsMissing(t *testing.T) {
 	if _, err := s.Read(chunk.Full, chunk.Number(1, 1)); !errors.Is(err, ErrNotKept) {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+// give hands a running store the chunks from one place to another, as fast as it takes them.
+func give(s *Store, from, to int) {
+	for place := from; place <= to; place++ {
+		s.Chunk(chunk.Full, pick(place, 100).Chunk)
+		synctest.Wait()
+	}
+}
+
+func TestTheDiskIsLeftAloneUntilAPageCanGoBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, looks := NewStore(t.TempDir()), 0
+		s.free = func() int64 { looks++; return 1e12 }
+		go s.Run(t.Context())
+		if give(s, 1, 100); looks > 0 || len(s.Seconds()) > 0 {
+			t.Fatalf("with no page, the disk was asked %d times, and %d chunks are kept", looks, len(s.Seconds()))
+		}
+		mux := http.NewServeMux()
+		(&Server{Store: s}).Register(mux)
+		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/past/played", nil))
+		synctest.Wait()
+		give(s, 101, 120)
+		// The page's first picture is a few seconds old, and a pause there must be able to go on.
+		if kept := s.Seconds(); len(kept) != 20+queuedChunks || kept[0].Seq != chunk.Number(1, 101-queuedChunks) {
+			t.Errorf("the store has %v", kept)
+		}
+	})
+}
+
+func TestADiskThatHangsHoldsUpNeitherThePlayerNorTheExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, hung := NewStore(t.TempDir()), make(chan struct{})
+		defer close(hung)
+		s.free = func() int64 { <-hung; return 0 }
+		s.Start()
+		ctx, exit := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { s.Run(ctx) })
+		began := time.Now()
+		if give(s, 1, 100); len(s.Seconds()) > 0 || time.Since(began) > 0 {
+			t.Errorf("playing took %v, and the store has %v", time.Since(began), s.Seconds())
+		}
+		exit()
+		running.Wait()
+	})
 }
 
 func TestAStoreThatCannotWriteHoldsNobodyUp(t *testing.T) {

@@ -47,7 +47,10 @@ type page struct {
 
 // Register adds /past/played and /past/archived, which list seconds, and below each the segment of a chunk's number.
 func (s *Server) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET /past/played", func(w http.ResponseWriter, _ *http.Request) { serveList(w, s.Store.Seconds()) })
+	mux.HandleFunc("GET /past/played", func(w http.ResponseWriter, _ *http.Request) {
+		s.Store.Start() // the page may have been opened before this process began
+		serveList(w, s.Store.Seconds())
+	})
 	mux.HandleFunc("GET /past/archived", s.listArchived)
 	mux.HandleFunc("GET /past/played/{seq}", s.segments(func(_ *http.Request, picture chunk.Picture, seq uint64) ([]byte, error) {
 		c, err := s.Store.Read(picture, seq)

@@ -24,8 +24,9 @@ const (
 	// The store lets go of a whole file at a time. One holds up to this much.
 	fileChunks = 30
 	fileBytes  = 32e6
-	// queuedChunks may wait for a slow disk. Later ones are not kept, so the live picture never waits.
-	queuedChunks = 8
+	// The newest queuedChunks wait in memory for Start, or for a slow disk. Older ones are not kept, so the live picture never waits.
+	// They are those that play.Hub holds anyway, among which a page's picture begins.
+	queuedChunks = 10
 )
 
 // ErrNotKept reports a second that the store does not have.
@@ -48,13 +49,15 @@ type kept struct {
 	offset int64
 }
 
-// Store keeps the chunks that a player got, in either picture, for as long as the process runs.
+// Store keeps the chunks that a player got, in either picture, from Start until the process ends.
 // Chunk and State must be called from one goroutine. The other methods are safe for concurrent use.
 type Store struct {
 	folder  string
 	free    func() int64
 	chooser mixer.Chooser
 	queue   chan mixer.Pick
+	start   sync.Once
+	started chan struct{}
 	newest  *scratch // the file that takes the next chunk, or nil
 
 	mu    sync.Mutex
@@ -62,15 +65,18 @@ type Store struct {
 	bytes int64
 }
 
-// NewStore returns a store that keeps its files in folder, once it runs.
+// NewStore returns a store that keeps its files in folder.
 func NewStore(folder string) *Store {
-	return &Store{folder: folder, queue: make(chan mixer.Pick, queuedChunks), free: func() int64 {
+	return &Store{folder: folder, queue: make(chan mixer.Pick, queuedChunks), started: make(chan struct{}), free: func() int64 {
 		if _, free, err := drive.Bytes(folder); err == nil {
 			return free
 		}
 		return leftFree + keptBytes
 	}}
 }
+
+// Start says that there is somebody who can go back. Until the first call, the store leaves the disk alone.
+func (s *Store) Start() { s.start.Do(func() { close(s.started) }) }
 
 // Chunk takes a chunk that was played. A nil store ignores it.
 func (s *Store) Chunk(picture chunk.Picture, c *chunk.Chunk) {
@@ -88,15 +94,23 @@ func (s *Store) State(picture chunk.Picture, state playout.State) {
 
 func (s *Store) enqueue(picks []mixer.Pick) {
 	for _, pick := range picks {
-		select {
-		case s.queue <- pick:
-		default:
+		if len(s.queue) == queuedChunks {
+			select {
+			case <-s.queue:
+			default:
+			}
 		}
+		s.queue <- pick // there is room, since no other goroutine adds
 	}
 }
 
-// Run writes the chunks until ctx ends, and then deletes them. It does not wait for a disk that hangs.
+// Run writes the chunks from Start until ctx ends, and then deletes them. It does not wait for a disk that hangs.
 func (s *Store) Run(ctx context.Context) error {
+	select {
+	case <-s.started:
+	case <-ctx.Done():
+		return nil
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
