@@ -33,12 +33,14 @@ func TestAPauseOutlastsARestartOfUmbra(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	p.press(" ")
 	p.waitText("state", "Paused")
+	// The past takes the paused frame from the program, which loses it in the restart.
+	p.waitText("lag", "behind live")
+	p.waitUntil(`(v => v.currentTime > 0 && v.readyState > v.HAVE_CURRENT_DATA)(document.querySelector("video"))`)
 	viewer.restart().waitState("live")
 	time.Sleep(5 * time.Second)
 	p.waitText("state", "Paused")
 	p.press(" ")
-	// It goes on with what the page had loaded, or at live if the restart came first.
-	eventually(t, "the picture to go on", func() bool { return p.text("state") != "Paused" })
+	p.waitPlaysOn("Not live")
 	p.click("#go-live")
 	p.waitFresh("the pause")
 }

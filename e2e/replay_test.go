@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,7 +137,17 @@ func TestTheSpaceBarPausesAFreshPage(t *testing.T) {
 	p.waitText("state", "Live")
 	p.press(" ")
 	p.waitText("state", "Paused")
-	time.Sleep(time.Second)
+	p.waitText("lag", "behind live")
 	p.press(" ")
-	eventually(t, "the picture to go on", func() bool { return slices.Contains([]string{"Live", "Not live"}, p.text("state")) })
+	p.waitPlaysOn("Not live")
+	p.click("#go-live")
+	p.waitPlaysOn("Live")
+
+	// A short pause is made up for. The page times it, since the test's own presses may come late.
+	eval[bool](p, `new Promise((done) => {
+		const press = () => document.body.dispatchEvent(new KeyboardEvent("keydown", {key: " ", bubbles: true}));
+		press();
+		setTimeout(() => (press(), setTimeout(done, 1500, true)), 500);
+	})`)
+	p.waitPlaysOn("Live")
 }

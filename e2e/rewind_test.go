@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -30,6 +31,21 @@ func (p *page) waitPast(what string, at time.Time) {
 		return p.text("state") == "Not live" && off > -4*time.Second && off < 1500*time.Millisecond
 	})
 	eval[bool](p, "delete self.landed")
+}
+
+// waitPlaysOn waits until the video has moved on by half a second, while the page gives exactly this state.
+func (p *page) waitPlaysOn(state string) {
+	p.t.Helper()
+	from := math.Inf(1)
+	eventually(p.t, fmt.Sprintf("the video to play on as %q", state), func() bool {
+		if p.text("state") != state {
+			from = math.Inf(1)
+			return false
+		}
+		at := eval[float64](p, `document.querySelector("video").currentTime`)
+		from = min(from, at)
+		return at > from+0.5
+	})
 }
 
 // pressTimeline clicks the timeline, at a share of its length.
@@ -57,8 +73,7 @@ func TestAViewerGoesBackToAMarkerFromBeforeItJoinedAndKeepsItsPlace(t *testing.T
 		"site":    func(*testing.T) *node { return site },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			starting := time.Now() // which may be minutes after the marker
+			starting := time.Now()
 			viewer := start(t)
 			p := openPrepared(t, viewer.HTTP, noteLanding)
 			p.waitFresh("opening the page")

@@ -46,17 +46,16 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 	origin := startOrigin(t)
 	publishClock(t, origin.RTMPURL)
 	files := siteFor(t, origin.Link)
+	origin.waitState("live") // with no picture to wait for, a page rightly loads the code for going back at once
 	var sizes sync.Map
 	address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if path.Base(path.Dir(r.URL.Path)) == "past" { // the picture must come without the code for going back
-			<-r.Context().Done()
-			return
+		if path.Base(path.Dir(r.URL.Path)) != "past" { // which is judged by when the page asked for it
+			sizes.Store(path.Base(r.URL.Path), len(files[strings.TrimPrefix(r.URL.Path, "/")]))
 		}
-		sizes.Store(path.Base(r.URL.Path), len(files[strings.TrimPrefix(r.URL.Path, "/")]))
 		files.ServeHTTP(w, r)
 	}))
 	p := openPage(t, address+"/nothing")
-	p.prepare(stopNode)
+	p.prepare(stopNode + `;addEventListener("loadedmetadata", () => (self.videoCame ??= performance.now()), true)`)
 	p.visit(address + "/index.html?lang=ar") // the largest language
 	playing := func() bool { return eval[bool](p, `document.getElementById("picture").played.length > 0`) }
 	eventually(t, "a picture", playing)
@@ -70,6 +69,11 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 	t.Logf("%d bytes came before the picture", total)
 	if total > startLimit {
 		t.Error("that is too many. Has internal/app/tab come to import a large package?")
+	}
+	p.waitUntil(`document.getElementById("timeline")`)
+	early := eval[[]string](p, `performance.getEntriesByType("resource").filter((e) => e.name.includes("/past/") && !(e.startTime > self.videoCame)).map((e) => e.name)`)
+	if len(early) > 0 {
+		t.Errorf("the page asked for %q before its video had come", early)
 	}
 
 	eval[bool](p, "(setTimeout(stopNode), self.first = true)")
