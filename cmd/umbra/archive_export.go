@@ -54,6 +54,7 @@ func newArchiveExport() *cobra.Command {
 				opt := chain.Options{Clocks: numbers.clocks, Tails: chain.TailsOf(p.items), Order: order, SeekRepeats: true, EverySender: oneTelescope}
 				whole, want := p.items, want.fromChunkStart(p.items, opt)
 				p.items, numbers.first, numbers.last = want.cutWithLate(p.items)
+				around := outside(whole, p.items)
 				opt.Read = new(client.Pictures).Reader(cmd.Context(), p.Fetcher, p.items)
 				part := want.partOf(p.items, whole, opt)
 				numbers.take(p.items, part)
@@ -69,7 +70,7 @@ func newArchiveExport() *cobra.Command {
 				lost := p.reportNotes(append(part.Notes, doubts.Notes()...), orderChosen)
 				var pauses map[string]*pause
 				if !oneTelescope {
-					if pauses, err = p.findPauses(whole, want); err != nil {
+					if pauses, err = p.findPauses(around, want); err != nil {
 						return err
 					}
 				}

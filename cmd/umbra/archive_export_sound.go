@@ -27,14 +27,23 @@ type pause struct {
 	sounds []catalogue.Item
 }
 
-// findPauses returns them by the path of the picked chunk that each follows. whole has the chunks outside the span too.
-func (p *picked) findPauses(whole []catalogue.Item, want chunkSpan) (map[string]*pause, error) {
+// findPauses returns them by the path of the picked chunk that each follows. around has those that are outside the span.
+func (p *picked) findPauses(around []catalogue.Item, want chunkSpan) (map[string]*pause, error) {
 	found, err := client.Select(p.cmd.Context(), p.list, catalogue.Filter{Telescope: archive.SoundTelescope, NoStream: true}, nil)
 	if err != nil && !errors.Is(err, client.ErrMayBeShort) { // the list of chunks says that itself
 		return nil, err
 	}
 	sounds := slices.DeleteFunc(found.Items, func(it catalogue.Item) bool { return !strings.HasSuffix(it.Name, ".aac") || it.Time > want.to })
-	return pausesOf(p.items, whole, sounds), nil
+	return pausesOf(p.items, slices.Concat(p.items, around), sounds), nil
+}
+
+// outside returns the chunks of the whole that are not inside a span.
+func outside(whole, inside []catalogue.Item) []catalogue.Item {
+	in := map[*catalogue.File]bool{}
+	for _, it := range inside {
+		in[it.File] = true
+	}
+	return slices.DeleteFunc(slices.Clone(whole), func(it catalogue.Item) bool { return in[it.File] })
 }
 
 func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
@@ -51,7 +60,7 @@ func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 			continue
 		}
 		for _, it := range whole {
-			if it.Time > picked[last].Time {
+			if it.Time > picked[last].Time+halfSecond {
 				next = min(next, it.Time)
 			}
 		}

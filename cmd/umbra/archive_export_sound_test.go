@@ -8,12 +8,13 @@ import (
 	"umbra/internal/archive/catalogue"
 )
 
+func chunkAt(second int64, start catalogue.ChunkStart) catalogue.Item {
+	file := &catalogue.File{Name: fmt.Sprint(second), Time: second * int64(time.Second), Facts: catalogue.ChunkFacts{Start: start}}
+	return catalogue.Item{Entry: &catalogue.Entry{Telescope: catalogue.Stream}, File: file}
+}
+
 func TestSoundGoesOnlyIntoAPauseWithinTheSpan(t *testing.T) {
-	at := func(second int64, start catalogue.ChunkStart) catalogue.Item {
-		file := &catalogue.File{Name: fmt.Sprint(second), Time: second * int64(time.Second), Facts: catalogue.ChunkFacts{Start: start}}
-		return catalogue.Item{Entry: &catalogue.Entry{Telescope: catalogue.Stream}, File: file}
-	}
-	whole := []catalogue.Item{at(10, catalogue.Break), at(11, catalogue.Keyframe), at(12, catalogue.NoKeyframe), at(50, catalogue.Break), at(51, catalogue.NoKeyframe)}
+	whole := []catalogue.Item{chunkAt(10, catalogue.Break), chunkAt(11, catalogue.Keyframe), chunkAt(12, catalogue.NoKeyframe), chunkAt(50, catalogue.Break), chunkAt(51, catalogue.NoKeyframe)}
 	for name, c := range map[string]struct {
 		picked       []catalogue.Item
 		sound, after int64
@@ -25,9 +26,18 @@ func TestSoundGoesOnlyIntoAPauseWithinTheSpan(t *testing.T) {
 		"before the span":               {whole[3:], 13, 0, 0},
 		"after a chunk beyond the span": {whole[:3], 52, 0, 0},
 	} {
-		pauses := pausesOf(c.picked, whole, []catalogue.Item{at(c.sound, 0)})
-		if found := pauses[at(c.after, 0).Path()]; len(pauses) != min(int(c.after), 1) || c.after != 0 && (found == nil || found.left != c.left) {
+		pauses := pausesOf(c.picked, whole, []catalogue.Item{chunkAt(c.sound, 0)})
+		if found := pauses[chunkAt(c.after, 0).Path()]; len(pauses) != min(int(c.after), 1) || c.after != 0 && (found == nil || found.left != c.left) {
 			t.Errorf("%s: the pauses are %v, and that after second %d is %+v", name, pauses, c.after, found)
 		}
+	}
+}
+
+func TestSoundFollowsASecondThatBothOriginsHaveSigned(t *testing.T) {
+	picked, again := []catalogue.Item{chunkAt(10, catalogue.Break), chunkAt(11, catalogue.Keyframe)}, chunkAt(11, catalogue.Keyframe)
+	again.Name, again.Time = "again", again.Time+int64(time.Millisecond)
+	pauses := pausesOf(picked, append(picked, again), []catalogue.Item{chunkAt(20, 0)})
+	if found := pauses[picked[1].Path()]; found == nil || found.left < time.Hour {
+		t.Errorf("the pauses are %v", pauses)
 	}
 }

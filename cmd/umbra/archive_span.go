@@ -108,6 +108,9 @@ func (s chunkSpan) endsWithin(show []catalogue.Item) bool {
 	return slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq >= s.last || it.Time > s.to })
 }
 
+// halfSecond is more than two chunks of one second are dated apart.
+const halfSecond = int64(time.Second / 2)
+
 // cutWithLate is cut, and adds the seconds that senders brought later for the span's time. Their numbers are above all that was on air then.
 func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
 	inside, first, last = s.cut(show)
@@ -130,7 +133,6 @@ func (s chunkSpan) cutWithLate(show []catalogue.Item) (inside []catalogue.Item, 
 	if len(inside) == 0 {
 		return nil, 0, 0
 	}
-	const halfSecond = int64(time.Second / 2) // two chunks of one second are dated a little apart
 	if s.first != 0 {
 		s.from = inside[0].Time - halfSecond
 	}
