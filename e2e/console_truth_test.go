@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"umbra/internal/app/recap"
 )
@@ -36,6 +37,19 @@ func TestTheConsoleAndTheReportShowNobodyWatchingInABlackout(t *testing.T) {
 	console.visit(eval[string](console, `document.getElementById("report").href`))
 	console.waitLegend("chart-people", "None", "1")
 	console.waitLegend("chart-why", "No source", "1")
+}
+
+func TestTheReportSaysThatItLacksTheTimeOfAFrozenViewer(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	feed(t, origin, 'a')
+	viewer := startViewer(t, origin.Link)
+	origin.waitReport("the viewer", func(r recap.Report) bool { return r.Peak.Full == 1 })
+	viewer.signal(syscall.SIGSTOP)
+	time.Sleep(16 * time.Second)
+	viewer.signal(syscall.SIGCONT)
+	origin.waitReport("its return", func(r recap.Report) bool { return r.Unaccounted > 0 })
+	openPage(t, origin.HTTP+"/report").waitText("doubts", "could not tell how much it had missed")
 }
 
 // waitLegend waits until a chart's legend gives one of its lines a value.

@@ -58,6 +58,7 @@ interface ReportSums {
   browser_s: number;
   phone_s: number;
   dropped_s: number;
+  unaccounted?: number;
 }
 
 type ReportPoint = ReportSums;

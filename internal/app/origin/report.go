@@ -94,7 +94,7 @@ func lookOf(p peer.Status, warnings []health.Warning) recap.Look {
 		Second: s.OriginTimeMS / 1000, OnAir: s.State == playout.Live, Ended: s.State == playout.Ended, Machine: p.Peer.String(),
 		Totals: recap.Sums{
 			Owed: int64(s.Origin.OwedS), Lost: int64(s.Origin.LostS), Small: int64(s.Origin.SmallS), Dropped: int64(s.Origin.DroppedChunks),
-			Program: int64(on.Programs), Browser: int64(on.Browsers), Phone: int64(on.Phones),
+			Program: int64(on.Programs), Browser: int64(on.Browsers), Phone: int64(on.Phones), Unaccounted: int64(p.Origin.Quality.Total.Unaccounted),
 		},
 	}
 	if a := s.Origin.Audience; a != nil {

@@ -104,10 +104,12 @@ type Sums struct {
 	Phone   int64 `json:"phone_s" cbor:"7,keyasint,omitempty"`
 	// Dropped are seconds that the origin sent to nobody. They are not summed over people.
 	Dropped int64 `json:"dropped_s" cbor:"8,keyasint,omitempty"`
+	// Unaccounted is how often a viewer came back and could not tell how much it had missed. The other sums lack that time.
+	Unaccounted int64 `json:"unaccounted,omitzero" cbor:"9,keyasint,omitempty"`
 }
 
-func (s *Sums) fields() [8]*int64 {
-	return [...]*int64{&s.Owed, &s.Lost, &s.Small, &s.ByNeed, &s.Program, &s.Browser, &s.Phone, &s.Dropped}
+func (s *Sums) fields() [9]*int64 {
+	return [...]*int64{&s.Owed, &s.Lost, &s.Small, &s.ByNeed, &s.Program, &s.Browser, &s.Phone, &s.Dropped, &s.Unaccounted}
 }
 
 func (s *Sums) add(more Sums, times int64) {

@@ -64,6 +64,9 @@ func (f filler) fill(v reflect.Value) {
 		if m, ok := v.Addr().Interface().(*SignedBulletin); ok {
 			f.mend(m)
 		}
+		if m, ok := v.Addr().Interface().(*Picture); ok {
+			m.Unaccounted %= MostUnaccounted + 1
+		}
 	case reflect.Pointer:
 		if f.largest || f.IntN(3) > 0 {
 			v.Set(reflect.New(v.Type().Elem()))

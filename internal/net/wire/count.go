@@ -19,9 +19,14 @@ type Picture struct {
 	// Unheard are those of Lost whose viewer hears nobody. They may well not arrive, so it tells them again as Retold once it is back.
 	Unheard uint32
 	Retold  uint32 // it travels as Devices do
-	LagSum  time.Duration
-	MaxLag  time.Duration
+	// Unaccounted are people who have just come back, and cannot tell how much of the show they have missed. At most MostUnaccounted travel.
+	Unaccounted uint32
+	LagSum      time.Duration
+	MaxLag      time.Duration
 }
+
+// MostUnaccounted fits the eight bits that a Tally's other counts leave free.
+const MostUnaccounted = 1<<8 - 1
 
 // Stuck counts those of the queued who do not wait for room.
 type Stuck struct {
@@ -59,20 +64,17 @@ type Tally struct {
 
 func (m *Tally) code(c *coder) {
 	u32(c, &m.Second)
-	u24(c, &m.Watching)
-	u24(c, &m.Behind)
-	u24(c, &m.Queued)
-	u24(c, &m.Lost)
-	u24(c, &m.Filled)
-	u24(c, &m.Unheard)
+	// Each of these takes three bytes, whose top bit is one of Unaccounted. An Ask has no room for another byte.
+	const topBit = 23
+	for i, count := range [...]*uint32{&m.Watching, &m.Behind, &m.Queued, &m.Lost, &m.Filled, &m.Unheard, &m.TooSlow, &m.OutOfReach} {
+		both := min(*count, MaxCount) | min(m.Unaccounted, MostUnaccounted)>>i&1<<topBit
+		if number(c, &both, 3); c.mode == reading {
+			*count, m.Unaccounted = both&^(1<<topBit), m.Unaccounted|both>>topBit<<i
+		}
+	}
 	scaled(c, &m.LagSum, LagStep, 4)
 	scaled(c, &m.MaxLag, LagStep, 2)
-	u24(c, &m.TooSlow)
-	u24(c, &m.OutOfReach)
 }
-
-// u24 codes a number of up to MaxCount.
-func u24(c *coder, v *uint32) { number(c, v, 3) }
 
 // MaxTallies bounds the tallies in a Count, and the batches in an Ask.
 const MaxTallies = 8

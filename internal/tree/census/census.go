@@ -48,11 +48,11 @@ func (ts *tallies) of(second uint32) *wire.Tally {
 const mostLagSum = math.MaxUint32 * wire.LagStep
 
 // tallyCounts is how many of a tally's fields count people or seconds.
-const tallyCounts = 13
+const tallyCounts = 14
 
 // counts returns those fields.
 func counts(t *wire.Tally) [tallyCounts]*uint32 {
-	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones, &t.Gateways, &t.Unheard, &t.Retold}
+	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones, &t.Gateways, &t.Unheard, &t.Retold, &t.Unaccounted}
 }
 
 func (ts *tallies) add(t wire.Tally) {

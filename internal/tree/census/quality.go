@@ -23,11 +23,13 @@ type Seconds struct {
 	Queued uint64  // of Lost
 	Small  uint64  // of Lost, those that were played in the small picture
 	On     Watched // of Owed
+	// Unaccounted is how often somebody came back from an absence that the other sums lack.
+	Unaccounted uint64
 }
 
 func (s *Seconds) add(more Seconds) {
 	s.Owed, s.Lost, s.Queued = s.Owed+more.Owed, s.Lost+more.Lost, s.Queued+more.Queued
-	s.Small += more.Small
+	s.Small, s.Unaccounted = s.Small+more.Small, s.Unaccounted+more.Unaccounted
 	s.On.add(more.On)
 }
 
@@ -55,7 +57,7 @@ type Quality struct {
 // AddQueue adds the seconds of the small picture's tree, whose viewers spent them all waiting for this picture.
 func (q *Quality) AddQueue(others Quality) {
 	queued := func(s Seconds) Seconds {
-		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.dark(), s.Owed), On: s.On}
+		return Seconds{Owed: s.Owed, Lost: s.Owed, Queued: s.Owed, Small: s.Owed - min(s.dark(), s.Owed), On: s.On, Unaccounted: s.Unaccounted}
 	}
 	q.Recent.add(queued(others.Recent))
 	q.Total.add(queued(others.Total))

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"umbra/internal/tree"
 )
 
 // inEitherPicture runs a test for a viewer that has settled in the full picture, and for one that saves data.
@@ -113,7 +115,7 @@ func TestAViewerThatReturnsTellsItsWholeOutageOnce(t *testing.T) {
 			h.muted = false
 			h.run(40)
 			h.expectDark(h.unplayed()-before, 2)
-			if got := h.counted(); got.Owed > uint64(h.passed/time.Second) {
+			if got := h.counted(); got.Owed > uint64(h.passed/time.Second) || got.Unaccounted > 0 {
 				h.Errorf("in %v, the origin counted %+v", h.passed, got)
 			}
 		})
@@ -136,6 +138,44 @@ func TestAViewerTellsOfNoOutageForATimeWithNoShow(t *testing.T) {
 			h.run(40)
 			if got := h.counted(); got.Lost-got.Small > 20 {
 				h.Errorf("the origin counted %+v", got)
+			}
+		})
+	}
+}
+
+func TestAViewerThatCannotTellItsOutageSaysThatItWasAway(t *testing.T) {
+	cut := func(h *home, seconds float64) {
+		h.muted = true
+		h.cutLine(seconds)
+		h.muted = false
+	}
+	end := func(h *home, ended bool) { h.origin.Full.SetEnded(h.now, ended) }
+	restart := func(h *home) { h.restartOrigin(func(*tree.OriginConfig) {}) }
+	freeze := func(h *home, seconds float64) {
+		h.frozen = true
+		cut(h, seconds)
+		h.frozen = false
+	}
+	for name, c := range map[string]struct {
+		happens func(*home)
+		want    uint64
+	}{
+		"cut off across a break":           {func(h *home) { cut(h, 20); end(h, true); cut(h, 10); end(h, false); cut(h, 20) }, 1},
+		"cut off across a restart":         {func(h *home) { cut(h, 20); restart(h); cut(h, 20) }, 1},
+		"cut off from a break onwards":     {func(h *home) { end(h, true); h.run(5); cut(h, 5); end(h, false); cut(h, 30) }, 1},
+		"cut off until after the end":      {func(h *home) { cut(h, 30); end(h, true); cut(h, 10) }, 1},
+		"back during a break":              {func(h *home) { cut(h, 30); end(h, true); cut(h, 10); h.run(20); end(h, false) }, 1},
+		"frozen":                           {func(h *home) { freeze(h, 40) }, 1},
+		"frozen for a moment":              {func(h *home) { freeze(h, 6) }, 0},
+		"cut off only during a break":      {func(h *home) { end(h, true); h.run(5); cut(h, 40); h.run(15); end(h, false) }, 0},
+		"in touch through a break":         {func(h *home) { end(h, true); h.run(40); end(h, false) }, 0},
+		"in touch through a quick restart": {restart, 0},
+	} {
+		inEitherPicture(t, name, func(h *home) {
+			c.happens(h)
+			h.run(40)
+			if got := h.counted(); got.Unaccounted != c.want {
+				h.Errorf("the origin counted %+v, want %d unaccounted", got, c.want)
 			}
 		})
 	}

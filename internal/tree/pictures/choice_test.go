@@ -38,6 +38,7 @@ type home struct {
 	inFlight  []arrival
 	cutsFull  bool // the full picture's datagrams are lost
 	cutsSmall bool
+	frozen    bool // the viewer does not run
 	muted     bool // nothing that the viewer sends arrives
 
 	originCfg failover.BroadcasterConfig
@@ -116,7 +117,9 @@ func (h *home) run(seconds float64) {
 			h.above.sent = append(h.above.sent, h.inFlight[0].Packet)
 		}
 		h.above.deliverEach(h.now, h.viewer)
-		h.viewer.Advance(h.now)
+		if !h.frozen {
+			h.viewer.Advance(h.now)
+		}
 		for _, p := range h.below.sent {
 			if m, ok := p.Msg.(*wire.Ask); ok && h.questionsCarryNoWait && m.Purpose != wire.ToBeCounted {
 				m.Waiter = nil

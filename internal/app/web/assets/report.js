@@ -26,6 +26,8 @@ const doubtsOf = (report) => [
   report.unsaved && !report.loading && "The origin's disk fails, so the newest figures are only in memory.",
   report.earlier_unknown && "The figures do not go back to the broadcast's first start. Anything earlier is not known.",
   report.unknown_s && `For ${lengthOf(report.unknown_s)} of the show, the audience is not known, or only in part. The totals may lack that.`,
+  report.unaccounted && `At least ${plural(report.unaccounted, "time")}, a viewer came back and could not tell how much it had missed. ` +
+    "Its computer had been frozen or asleep, or it had been cut off across a break, a restart or a takeover. That time is not known, and the totals lack it.",
   report.open_ended && `The show was still on air at ${time(report.to)}, where the figures end. Anything later is not known yet.`,
   report.unknown_outside_s && `There are no figures for ${lengthOf(report.unknown_outside_s)} outside the show. No origin was running then, or its figures have not reached this one.`,
 ].flatMap((text) => (text ? [text] : []));
@@ -58,10 +60,10 @@ function showTotals(report) {
 }
 
 /** @param {EventReport} report */
-function showLosses({ dark_s: dark, dropped_s: dropped, unknown_s: unknown, incidents, more_incidents: more }) {
+function showLosses({ dark_s: dark, dropped_s: dropped, unknown_s: unknown, unaccounted, incidents, more_incidents: more }) {
   write({
     "losses-summary": [
-      dark ? `Summed over the audience, at least ${lengthOf(dark)} had no picture. A viewer whose line fails reports what it has missed only if it returns.` : `Nobody reported a second without a picture${unknown ? ", in the time that is known" : ""}.`,
+      dark ? `Summed over the audience, at least ${lengthOf(dark)} had no picture. A viewer whose line fails reports what it has missed only if it returns.` : `Nobody reported a second without a picture${unknown || unaccounted ? ", in the time that is known" : ""}.`,
       dropped && `The origin dropped ${lengthOf(dropped)} of the source.`,
       dark && "A time is listed if at least 0.1% of it had none. Viewers report a lost second 8 s or more after it was due.",
       more && `The list leaves out ${plural(more, "smaller loss", "smaller losses")}.`,

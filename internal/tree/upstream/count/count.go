@@ -60,7 +60,6 @@ type Counter struct {
 	// Only the full node's are used.
 	counted census.Person
 	outage  census.Outage
-	heardAt unit.Instant // when the viewer last had a working parent, or an answer from the origin
 
 	// While the viewer has no parent, its counts go to one party: this server, or the origin if it is zero.
 	server netip.AddrPort
@@ -156,18 +155,18 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 	}
 }
 
-// unheardAfter is the silence after which a viewer takes its counts for lost. It gives its first second up only later.
-const unheardAfter = 5 * time.Second
-
 // noteOutage has the seconds that are lost while the viewer hears nobody told again once it is back.
 func (c *Counter) noteOutage(now unit.Instant, picture *wire.Picture) {
-	own := c.full()
-	own.outage.Played(c.Player.Newest())
-	if !c.cutOff() {
-		own.heardAt = now
-		own.outage.Retell(picture)
-	} else if now.Sub(own.heardAt) > unheardAfter {
-		own.outage.Mark(picture)
+	outage := &c.full().outage
+	outage.Played(now, c.Player.Newest(), now.Sub(c.Player.Began()))
+	if c.cutOff() {
+		outage.Mark(now, picture)
+	} else {
+		outage.Heard(now)
+		outage.Retell(picture)
+	}
+	if c.Player.State() == playout.Ended {
+		outage.Ended(now)
 	}
 }
 
@@ -324,7 +323,8 @@ func (c *Counter) fill(now unit.Instant, m *wire.Ask) {
 
 // OnOriginAnswer notes an answer from the origin.
 func (c *Counter) OnOriginAnswer(now unit.Instant, m *wire.Welcome) {
-	c.answeredAt, c.full().heardAt = c.Origin.OriginAddr(), now
+	c.answeredAt = c.Origin.OriginAddr()
+	c.full().outage.Heard(now)
 	if c.retry = 0; m.Verdict == wire.Queued {
 		c.retry = min(m.Retry, tuning.MostQueueRetry)
 	}
