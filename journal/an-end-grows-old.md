@@ -23,6 +23,7 @@ No message changed its size. The origin waits 1 s for the other's word before it
 
 It answers 204 only if the other origin has the decision. A keeper is enough only where no other origin is expected. A dead origin looks like a parted one, so an end after a takeover now answers 507 too.
 It is in effect all the same, and needs no second click. Taking the backup's address out of the link ends that.
+The console first showed that answer as an error, for half a second after an end, and under the next end after a reopening. It now says whose show has ended, and leaves the rest to its warnings.
 
 ## How a slice names its end
 
@@ -33,9 +34,10 @@ An origin with no disk saw only that a viewer's "ended" slice was signed after t
 | Eight bytes of version in each header | Every slice pays for them, and the proofs that viewers keep on disk change their size. |
 | The version as the slice's payload | A proof has only the payload's hash, and one slice in twenty carries notes instead. |
 | A 15-bit hash of the version | A collision would put the show on air after an end. |
-| **The end's age in whole seconds, in the place of the index** | Chosen. It costs no byte, and gives an upper bound of the version. Every error leaves the show ended. |
+| The end's age in whole seconds, in the place of the index | It costs no byte, and gives an upper bound of the version. But a reopening 0.3 s after its end was taken for an older one, and the 15 bits ran out after nine hours. |
+| **The same age as a floating-point number** | Chosen. It is exact to 10 ms, or to one part in 2,048, for a week. Every error leaves the show ended. |
 
-A reopening within a second of its end, or a slice from over nine hours after the reopening, is still taken for a later end. So is one that the origin has acted on before a further restart.
+A slice is still taken for a later end if the break was shorter than that error, which is 2 s after an hour. So is one that the origin has acted on before a further restart.
 
 ## A second from off air in the replay
 

@@ -19,9 +19,21 @@ A count is of use for 5 s. A viewer whose line was down for 60 s therefore repor
 
 The origin keeps one number for this, and nothing about any viewer. Marks of a viewer that never returns make a later outage count less, so the sum stays a lower bound.
 A viewer that hears nothing also counts a break or a pause as lost. So it tells again no more than the chunk numbers that it skipped, and nothing if the run or the last end has changed.
-A computer that slept tells nothing, since nobody was watching.
+A computer that slept tells no seconds, since nobody may have been watching.
 
 The mark took three bytes that three counts did not need, so no message grew.
+
+## An outage that the viewer cannot measure
+
+Among 25 real viewers, one missed 41 s across a break, and the report had 7 s dark and nothing unknown. Across a takeover it missed 46 s, of which 8 s were dark.
+
+| Option | Result |
+| --- | --- |
+| Work the seconds out from the chunks' numbers | A break uses up numbers, and a restart draws them at random. Marks that reached the earlier run would also count twice. |
+| Tell the length of the absence, as an upper bound | It includes the origin's own downtime. A page that stays open from a rehearsal would add hours. |
+| **Count the returns, and say that their time is not known** | Chosen. It also covers a frozen process, and a viewer that comes back only after the end. |
+
+The count has the eight bits that the other counts leave free, so it stops at 255 for each link and second. An outage of the origin's own line is both unknown and dark, but is in the sums once: four viewers were cut off for 45 s, and 182 s were dark.
 
 ## People under the wrong picture
 

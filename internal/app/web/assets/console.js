@@ -65,7 +65,7 @@ function describeCaveats(origin, waiting) {
     waiting && `Connected, and ready for the picture when the origin has one: ${count(waiting)}.`,
     age !== undefined && `At least this many people were there ${Math.max(1, Math.ceil(age))} s ago, by their own word. Anyone whose report has not arrived is missing.`,
     unheard && `Counted a few seconds earlier or later, and not then: ${count(unheard)}. They have just come or left, or are missing from these counts.`,
-    changing && `People were changing picture then, so each count may be off by ${count(changing)}.`,
+    changing && `People were changing picture then, so each count may be off by about ${count(changing)}.`,
     unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
     byNeed && !waiting && `On the small picture because of a slow line, or by choice: ${count(byNeed)}.`,
     outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
