@@ -20,8 +20,8 @@ To keep the behaviour, three facts had to stay beside the state. They were hidde
 - **Roused.** A search can start during a rest, and the rest then still counts until the next round. That one is an accident.
 
 **The proof.** We compared the hash of each schedule's whole report with that of the commit before. Two fifths of the schedules were plain, two fifths had `--lines`
-and one fifth `--backup`. One in seven had no small picture. Of 1,274 schedules, 1,273 were identical, and so was `crowd-small`.
-The other had a false alarm from a new checker, which is described below. The aim was 2,000, and the machine was too busy for that.
+and one fifth `--backup`. One in seven had no small picture. Of 1,423 schedules, 1,422 were identical, and so was `crowd-small`.
+The other had a false alarm from a new checker, which is described below, and is identical without that. The aim was 2,000, and the machine was too busy for that.
 The first 249 ran on the state machine alone, and the rest with the time in hand too.
 
 **The size.** The package now has 1,400 lines, and thirteen packages lie below it. Together they are larger than before: 6,200 lines, of which 4,275 are code, against 3,811.
@@ -38,13 +38,13 @@ We wrote a checker for each of four invariants, and ran them on the unchanged tr
 
 | Invariant | Result | Checked now |
 | --- | --- | --- |
-| An orphan always has a request out | It held in 1,030 schedules. A screen that is kept off a full line asks nobody on purpose, so it is exempt. | Yes, as `orphan-asks-nobody`, in audiences under 200 |
+| An orphan always has a request out | It held in 1,179 schedules. A screen that is kept off a full line asks nobody on purpose, so it is exempt. | Yes, as `orphan-asks-nobody`, in audiences under 200 |
 | Every feed is booked | It held. One alarm was false: a full uplink had dropped the reply that granted the slot. The checker now asks the relay in that case. | Yes, as `feed-not-booked` |
 | A process's standing never falls | **It fell in 28 of 70 schedules.** A new node in the small tree counts as a viewer only while the full picture is at risk, and that comes and goes. | No |
 | A slot is offered only by the test that would grant it | **It failed in 2 of 70.** Small nodes that would refuse every joiner issued permits. | No |
 
 Booking does not cure `relay-overbooked`. In the one case that we traced, the feed was booked: a small node took an orphan in place of a child of the full picture, and the upload still fed too few.
-Of the 1,274 schedules, 0 had `sent-away` and 1 had `relay-overbooked`. The behaviour is unchanged, so those are the rates both before and after.
+Of the 1,423 schedules, 0 had `sent-away` and 1 had `relay-overbooked`. The behaviour is unchanged, so those are the rates both before and after.
 
 ## Tried, and not finished
 
