@@ -61,5 +61,5 @@ Telling the sender that the second is doubtful was rejected: the user would have
 
 `get` and `export` doubt a list if the archive is not closed and no origin answers. Requiring a *current* list was the first idea, but an origin that was off for 30 s confirms none until its operator vouches,
 so a plain restart would have needed a flag. That left one wrong answer in reach: the first origin returned, with its keepers, after the backup had archived a file among others, and `get` lacked it with exit status 0.
-So an origin that has not heard the other since its start counts as none, unless it confirms the list. Asking that the other answers *now* made `get` exit with 1 just after a plain takeover.
+So an origin counts as none if it confirms no list, and both the other origin and keepers on three hosts have been silent since its start. Without those keepers in the rule, a backup that was off since a rehearsal made `export` fail. Asking that the other answers *now* made `get` exit with 1 just after a plain takeover.
 The price is that `get` and `export` wait 5 s for a silent origin, where they waited 1.3 s. A file that was asked for by name or hash is verified and whole. So is an exported span that has no gap and ends within the list. `ls` says what its list is complete for.

@@ -26,7 +26,7 @@ func (r *Remote) ConfirmPatience() time.Duration {
 	return originTimeout
 }
 
-// MayLackOtherOrigin reports whether the last origin that a search read is one of two, and has had no word from the other since its start.
+// MayLackOtherOrigin reports whether the last origin that a search read is one of two, and has said rpc.ConfirmReply.OtherSilent.
 func (r *Remote) MayLackOtherOrigin() bool { return r.otherSilent.Load() }
 
 // readOrigin reads the origin to its end, and has it confirm the list if it can.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
@@ -47,11 +48,20 @@ func (r *Registrar) confirm(ctx context.Context, patience time.Duration) bool {
 
 func (r *Registrar) answerConfirm(ctx context.Context, _ rpc.Contact, patience time.Duration) (reply rpc.ConfirmReply, _ error) {
 	reply.Current = r.confirm(ctx, min(patience, rpc.MaxConfirmPatience))
-	reply.OtherSilent = r.checkpointer.isPaired() && !r.partnerHasAnswered()
+	reply.OtherSilent = !reply.Current && r.mayLackPartnersWork()
 	if reply.Current {
 		reply.Heads = r.Catalogue.Heads()
 	}
 	return reply, nil
+}
+
+// mayLackPartnersWork reports whether neither the other origin has been heard since the start, nor enough keepers to hold an item of its own.
+func (r *Registrar) mayLackPartnersWork() bool {
+	if !r.checkpointer.isPaired() || r.partnerHasAnswered() {
+		return false
+	}
+	sinceStart := r.Now()
+	return areQuorum(placement.Only(r.keepersSince(r.checkpointer.sinceCovered()), func(k *placement.Keeper) bool { return k.Silence >= sinceStart }))
 }
 
 // readWhenWanted makes the readings that confirm waits for.

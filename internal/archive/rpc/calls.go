@@ -125,6 +125,6 @@ type ConfirmReply struct {
 	_       struct{} `cbor:",toarray"`
 	Current bool
 	Heads   catalogue.Heads
-	// OtherSilent says that the broadcast has had another origin, which has not answered this one since its start.
+	// OtherSilent says that neither the other origin nor keepers on three hosts have been heard since this one started.
 	OtherSilent bool
 }
