@@ -28,7 +28,13 @@ const pretending = `self.Worker = class extends Worker {
 		this.addEventListener("message", ({data: {status}}) => status && Object.assign(status, self.pretend));
 	}
 };
-addEventListener("umbra-status", ({detail}) => (self.pretended = detail.name));`
+addEventListener("umbra-status", async ({detail}) => {
+	self.pretended = detail.name;
+	if (!detail.unanswered_s || !detail.name) return;
+	// A page that is cut off shows the announcement for 3 s more, which is too short to try every size.
+	const {followProgramme} = await import(performance.getEntriesByType("resource").find(({name}) => name.endsWith("/programme.js")).name);
+	followProgramme({...detail, unanswered_s: 0});
+});`
 
 func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
 	t.Parallel()
