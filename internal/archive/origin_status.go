@@ -77,7 +77,7 @@ func (o *Origin) Status() Status {
 		s.Origin.Status = r.Status()
 		s.fill(r.Node)
 		s.Keepers = r.KeepersUp()
-		s.Origin.lacksTrusted = len(r.Trusted) > 0 && !slices.ContainsFunc(r.TrustedKeepers(), placement.HasRoomForChunks)
+		s.Origin.lacksTrusted = r.NeedsTrusted() && !slices.ContainsFunc(r.TrustedKeepers(), placement.HasRoomForChunks)
 	} else {
 		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
 		s.Origin.LossesUnknown, s.Origin.AtLeast = o.feed.Unknown(), true

@@ -22,7 +22,7 @@ func fileNames(pattern string) *regexp.Regexp {
 }
 
 // ownFileName matches the files that umbra writes, or that an earlier release wrote, at the top of the archive's folder.
-var ownFileName = fileNames(`broadcast|roster|checkpoints|desk\.json|seal\.lock|adrift|began-empty|not-closed|noted|owed|retired|unchecked|grants-held|stations-checked` +
+var ownFileName = fileNames(`broadcast|roster|checkpoints|desk\.json|seal\.lock|adrift|began-empty|not-closed|noted|owed|trusted-keepers|retired|unchecked|grants-held|stations-checked` +
 	`|other-(origin|informed|uninformed)|unwritten-[0-9a-f]+-\d+|signing-` + idName)
 
 // ownFolders gives the names of umbra's files in each folder that it makes there.

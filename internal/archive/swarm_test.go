@@ -88,6 +88,7 @@ func (s *swarm) newHost(name string) *host {
 			s.events[e.Item] = e
 		},
 	}}
+	h.stop = func() {} // until it has started
 	s.t.Cleanup(func() {
 		h.stop()
 		checkAllIsOwn(s.t, h.cfg.Dir)

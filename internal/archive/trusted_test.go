@@ -2,6 +2,8 @@ package archive_test
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -57,5 +59,37 @@ func TestNothingIsArchivedWithoutAKeeperThatTheOperatorTrusts(t *testing.T) {
 		if len(e.Holders) != 3 || !slices.ContainsFunc(e.Holders, func(h archive.Holder) bool { return h.Peer == key.String() }) {
 			t.Errorf("%s is archived on %v", e.Item, e.Holders)
 		}
+	}
+}
+
+func TestABackupTrustsTheKeepersOfTheFirstOrigin(t *testing.T) {
+	s := newSwarm(t, 3)
+	own := s.newHost("own")
+	s.origin.stop()
+	s.origin.cfg.Trusted = []identity.Key{identity.KeyOf(own.cfg.Key)}
+	s.origin.start()
+	s.awaitKeepers(3)
+	east, backup := s.authority(), s.addBackup()
+	s.awaitPair(backup)
+	s.await("the backup has stored the key", func() bool {
+		_, err := os.Stat(filepath.Join(backup.cfg.Dir, archive.Folder, "trusted-keepers"))
+		return err == nil
+	})
+	s.takeOver(backup)
+	s.origin.stop()
+	backup.stop()
+	backup.start()
+	backup.origin.SetActing(true)
+
+	east.Link, own.cfg.Link = s.link, s.link
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": noise(1000)})}, Receipt: t.TempDir() + "/receipt"}
+	must(t, s.addAs(t.Context(), east, job, func(e station.AddEvent) {
+		if e.Event == "waiting" && strings.Contains(e.Error, "trusts") && own.peer == nil {
+			s.keepers = append(s.keepers, own)
+			own.start()
+		}
+	}))
+	if own.peer == nil {
+		t.Error("the backup archived a file without the trusted keeper")
 	}
 }

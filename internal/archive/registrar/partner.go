@@ -58,6 +58,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 		return false
 	}
 	r.remember(remembered{Paired: true})
+	r.inherited.keys.Store(&report.Trusted)
 	p := &r.partner
 	defer r.checkpointer.pair()
 	p.mu.Lock()
@@ -112,6 +113,7 @@ func (r *Registrar) standing() rpc.Report {
 
 func (r *Registrar) report() rpc.Report {
 	report := r.standing()
+	report.Trusted = r.Trusted[:min(len(r.Trusted), rpc.MaxReported)]
 	report.Unarchived = r.stream.spool.ranges(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Besides.Missing = r.backlog.counts()
@@ -274,6 +276,7 @@ func (r *Registrar) followPartner(ctx context.Context) {
 		r.reviewUnconfirmed()
 		r.backlog.forgetArchived(r.Catalogue, r.partnerAnswers())
 		r.backlog.save(r.FS)
+		r.inherited.save(r.FS)
 		r.shareTelescopes()
 		r.noteWhatPartnerKnows()
 	}

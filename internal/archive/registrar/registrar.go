@@ -49,7 +49,8 @@ type Registrar struct {
 	// RoomShort, if set before Run, reports whether the tree is short of room for viewers.
 	RoomShort func() bool
 	// Trusted, if set before Run, are keepers of which one must acknowledge each shelf.
-	Trusted []identity.Key
+	Trusted   []identity.Key
+	inherited inherited
 	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
 	Losses func() (lost, dropped int64)
 
@@ -124,6 +125,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		r.Log.Warn("the catalogue cannot be read, so the count of archived chunks may be a few too high", "err", err)
 	}
 	r.interrupted = r.recallInterrupted()
+	if err := r.inherited.load(r.FS); err != nil {
+		r.Log.Warn("the first origin's trusted keepers are unknown until it is heard", "err", err)
+	}
 	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
 		return nil, err
 	}

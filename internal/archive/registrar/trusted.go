@@ -1,19 +1,73 @@
 package registrar
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"umbra/internal/archive/placement"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 // Three addresses can be one person's, and nothing shows that. So the operator may name keepers that it trusts.
 // An item is then archived only once one of those is among the three hosts that its entry binds.
+// A backup that names none trusts those of the first origin, or a takeover would end that protection.
 
-func (r *Registrar) trusts(k *placement.Keeper) bool { return slices.Contains(r.Trusted, k.Key) }
+// The file is inheritedMagic, then a list of keys in CBOR.
+const (
+	inheritedFile     = "trusted-keepers"
+	inheritedMagic    = "UMBY\x00\x00\x00\x01" // and the format's version
+	maxInheritedBytes = 16 << 10
+)
+
+// inherited is the other origin's trusted keepers, as last heard. The zero value is ready for use.
+type inherited struct {
+	keys  atomic.Pointer[[]identity.Key]
+	saved []identity.Key // only for load and save, which take turns
+}
+
+func (i *inherited) load(fsys disk.FS) error {
+	data, err := disk.ReadFile(fsys, inheritedFile, maxInheritedBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var keys []identity.Key
+	if err == nil {
+		err = codec.DecodeFile(data, inheritedMagic, &keys)
+	}
+	if err == nil {
+		i.keys.Store(&keys)
+		i.saved = keys
+	}
+	return err
+}
+
+// save writes the file if reports have changed it.
+func (i *inherited) save(fsys disk.FS) {
+	keys := i.keys.Load()
+	if keys != nil && !slices.Equal(*keys, i.saved) && disk.WriteFile(fsys, inheritedFile, codec.EncodeFile(inheritedMagic, *keys)) == nil {
+		i.saved = *keys
+	}
+}
+
+func (r *Registrar) trusted() []identity.Key {
+	if inherited := r.inherited.keys.Load(); r.Standby && len(r.Trusted) == 0 && inherited != nil {
+		return *inherited
+	}
+	return r.Trusted
+}
+
+// NeedsTrusted reports whether each item must be on a trusted keeper.
+func (r *Registrar) NeedsTrusted() bool { return len(r.trusted()) > 0 }
+
+func (r *Registrar) trusts(k *placement.Keeper) bool { return slices.Contains(r.trusted(), k.Key) }
 
 // TrustedKeepers returns those of the trusted keepers that are up, and that count as hosts.
 func (r *Registrar) TrustedKeepers() []*placement.Keeper {
-	if len(r.Trusted) == 0 {
+	if !r.NeedsTrusted() {
 		return nil
 	}
 	present, _ := r.View(nil)
@@ -25,7 +79,7 @@ func (r *Registrar) TrustedKeepers() []*placement.Keeper {
 // hostsOf returns one keeper of each host that has acknowledged a shelf. If some keepers are trusted, it returns
 // three at most, a trusted one first, so that no quorum of them lacks it.
 func (r *Registrar) hostsOf(acked []*placement.Keeper) []*placement.Keeper {
-	if len(r.Trusted) == 0 {
+	if !r.NeedsTrusted() {
 		return placement.Apart(acked)
 	}
 	hosts := placement.Apart(slices.Concat(placement.Only(acked, r.trusts), acked))
@@ -34,7 +88,7 @@ func (r *Registrar) hostsOf(acked []*placement.Keeper) []*placement.Keeper {
 
 // lacksTrusted reports whether a shelf's hosts are without a trusted keeper, and need one.
 func (r *Registrar) lacksTrusted(hosts []*placement.Keeper) bool {
-	return len(r.Trusted) > 0 && !slices.ContainsFunc(hosts, r.trusts)
+	return r.NeedsTrusted() && !slices.ContainsFunc(hosts, r.trusts)
 }
 
 // withTrusted adds the trusted keepers that get the stream to a chunk's committee.

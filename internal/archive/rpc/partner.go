@@ -1,8 +1,11 @@
 package rpc
 
-import "umbra/internal/archive/catalogue"
+import (
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/net/identity"
+)
 
-// MaxReported is the most ranges of chunks or telescopes that a Report names.
+// MaxReported is the most ranges of chunks, telescopes or trusted keepers that a Report names.
 const MaxReported = 64
 
 // Confer swaps the reports of a broadcast's two origins. Only they may call it, and both answer, whichever acts.
@@ -42,6 +45,8 @@ type Report struct {
 	LossesUnknown, OthersUnknown int64
 	// Telescopes names those for which it knows of a station.
 	Telescopes []string
+	// Trusted are the keepers that its operator has named.
+	Trusted []identity.Key
 }
 
 // Unarchived is the chunks that an origin has not archived.
