@@ -25,3 +25,12 @@ All three mechanisms are gone, with one stored format. The rules that remain hav
 
 Each mirror's command needs the broadcast's ID once. With the origin off and the archive not closed, rclone gets nothing, and `get` or wget does that job.
 rclone fetches a corrected file of over 250 MiB only with `--multi-thread-streams 0`, which the manual's command has.
+
+Hiding such a file's size from rclone would have spared that flag, since rclone 1.60 fetches a file whose `getcontentlength` is -1 in one stream. It failed against a test server that broke off early.
+
+| The answer broke off after | rclone's exit status | The mirror's file after the next, undisturbed sync |
+| --- | --- | --- |
+| 1,000,000 of 3,000,000 bytes | 5 | Whole |
+| 50,000 bytes | 0 | 50,000 bytes, and never mended |
+
+rclone takes an early end for a small file, and has no size to compare. It would check an MD5 or SHA-1 in the list, but entries have only SHA-256, and the version that is being replaced would need one too.

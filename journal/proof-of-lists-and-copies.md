@@ -29,7 +29,12 @@ A search took the word of two keepers that agreed, unless it had no filter. Noth
 | **The origin for up to 16 entries, and otherwise up to 4 MiB of the logs** | Chosen. A command reads at most 4 MiB more. |
 
 Liars cannot make an archive look larger, since only entries that verify count towards the 4 MiB. If they withhold the logs, the list may be short.
-Two hosts' word still stands above that size, and for a viewer's pages, which are made anew every few seconds and must come at once.
+
+A viewer's pages are made anew every few seconds, and must come at once. So each view reads the logs for at most 2 s, in an archive of up to 4,000 files, and keeps what it got.
+Once it has them all, the viewer makes its own pages, as it already did beside a lone keeper. The size is a keeper's claim, since a false one only brings the warning.
+
+Every other list of files that rests on two keepers now says so. A review found that `ls` of over 20,000 files is one of those, with or without a filter.
+Exit status 1 and 503 for mirrors were rejected there: they would have failed every honest large archive whose origin is off, which is how an archive spends most of its life.
 
 ## The operator may name keepers that it trusts
 
@@ -37,9 +42,16 @@ Three addresses of one person look like three people, so no default can tell. Wi
 A station learns of those keepers from the origin's refusal, has one of them pull the shelf from the others, and prefers it from then on.
 Keepers are named by their public keys. An address can pass to somebody else, and a peer's short name has only 64 bits.
 
+At first a backup needed the same flags. On the real programs, a plain restart of the first origin then handed over to a backup without them, which archived a file on no trusted keeper, with exit status 0.
+The origins' reports now carry the keys, and a backup that names none stores and uses the first origin's. The first does not follow the backup, or a dead backup's keys could never be dropped.
+
 ## Counting only keepers that a stranger has reached failed
 
 A keeper behind a firewall that opens to each address which it has written to passes every test that its peers can make. Keepers already say whether a stranger has reached them, and new copies prefer those.
 The attempt had the origin count no other keeper's ack. In `e2e/carriers`, both tests with three open keepers in three places then archived nothing in 60 s.
 A keeper has written to every peer of a small broadcast, so the last one to join meets no stranger. That would stop the ordinary rehearsal to guard against a rare firewall, so it was undone.
 The console and `archive status` go on calling such items unproven, and a trusted keeper with an open port avoids the case.
+
+A second look asked who else could prove such a keeper. A new port proves nothing, since that firewall goes by address, and `keeper/router.go` already tries spare ports for the routers that go by port.
+Any peer that the keeper has written to is let in, so only the first datagram between two hosts is evidence, and only for the one that receives it. Three keepers could each be proven if they first wrote to each other in a ring.
+That was not built: it needs an order among joiners, and one change of address leaves no stranger again. So this is no proven limit. No byte is lost, and any other peer that is up restores the way in, but `add` does not mention it.

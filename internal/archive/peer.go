@@ -306,7 +306,7 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 		}
 		client.Endpoint.Upload = func() unit.Rate { return unit.Rate(p.cfg.Spare() * float64(unit.Mbps)) }
 		p.client = client
-		p.client.Timeout, p.client.Served, p.client.TwoHostsSuffice = pageTimeout, &p.served, true
+		p.client.Timeout, p.client.Served, p.client.TwoHostsSuffice, p.client.OwnPages = pageTimeout, &p.served, true, true
 	}
 	return httpSource{Remote: p.client.Remote, Fetcher: p.client.Fetcher, View: p.client.View, Link: p.notingKeepers(p.client.Link)}, nil
 }

@@ -34,6 +34,8 @@ type Coverage struct {
 	ReadAt time.Time
 	// Current says that the list has everything, whatever its spans. Closed says that this is so for good. Only Evidence sets them.
 	Current, Closed bool
+	// Unproven says that all of this holds only if one of the two keepers that agree on the list is honest.
+	Unproven bool
 }
 
 // Cover returns the coverage of a list that was read up to heads.
@@ -49,6 +51,7 @@ func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 // Within returns what two lists are both complete for.
 func (c Coverage) Within(other Coverage) (both Coverage) {
 	both.ReadAt, both.Current, both.Closed = c.ReadAt, c.Current && other.Current, c.Closed && other.Closed
+	both.Unproven = c.Unproven || other.Unproven
 	for _, a := range c.Spans {
 		for _, b := range other.Spans {
 			if a.Run != b.Run {
@@ -96,9 +99,14 @@ func (c Coverage) NewestUntil(run RunID) *time.Time {
 
 const confirmed = "The origin confirms that the list is current."
 
+const unproven = "That rests on the word of two keepers, so the list may be short if both of them lie."
+
 // String describes the coverage in whole sentences.
 func (c Coverage) String() string {
-	if c.Closed {
+	if c.Unproven {
+		c.Unproven = false
+		return c.String() + " " + unproven
+	} else if c.Closed {
 		return "The archive is closed, and this list is complete."
 	} else if len(c.Spans) == 0 && c.Current {
 		return confirmed
@@ -161,10 +169,11 @@ type CoverageReport struct {
 	MayBeShort  bool       `json:"may_be_short"`
 	Current     bool       `json:"current"`
 	Closed      bool       `json:"closed"`
+	Unproven    bool       `json:"unproven,omitempty"`
 	Text        string     `json:"coverage"`
 }
 
 // Report describes the coverage of a list.
 func (c Coverage) Report(mayBeShort bool) CoverageReport {
-	return CoverageReport{c.AsOf(), append([]Span{}, c.Spans...), mayBeShort, c.Current, c.Closed, c.String()}
+	return CoverageReport{c.AsOf(), append([]Span{}, c.Spans...), mayBeShort, c.Current, c.Closed, c.Unproven, c.String()}
 }

@@ -110,7 +110,10 @@ func TestAFilteredListReadsOnlyTheStartOfALargeArchivesLogs(t *testing.T) {
 		l.addKeeper(len(l.signed), nil)
 		reader := l.reader()
 		reader.Timeout = time.Minute
-		items, err := List(t.Context(), reader, catalogue.Filter{Name: "last"})
+		items, coverage, err := ListCovered(t.Context(), reader, catalogue.Filter{Name: "last"})
+		if !coverage.Report(false).Unproven {
+			t.Errorf("the list does not say that it rests on two keepers: %v", coverage)
+		}
 		// Peers with no gossip never say that they are up to date, which is the plain ErrMayBeShort.
 		if read := reader.logs.size(); len(items) != 1 || errors.Is(err, errUnproven) || read < maxFilterProofBytes || read > maxFilterProofBytes+2*rpc.PageBytes {
 			t.Errorf("the list has %d files after %d bytes of the logs (%v)", len(items), read, err)
@@ -118,25 +121,63 @@ func TestAFilteredListReadsOnlyTheStartOfALargeArchivesLogs(t *testing.T) {
 	})
 }
 
-func TestTwoKeepersTogetherCannotLeaveAFileOffAPage(t *testing.T) {
+// addPageLiars adds two keepers that leave the same row off each page, and claim to have so many files.
+func (l *librarians) addPageLiars(files int64, alsoCorrupt func(*membership.Node)) {
+	for range 2 {
+		l.addKeeper(archiveFiles, func(n *membership.Node) {
+			rpc.List.Handle(n.Mux, func(_ context.Context, _ rpc.Contact, q catalogue.Query) (reply rpc.ListReply, err error) {
+				if reply.Heads, reply.Files, reply.SyncState.Informed = n.Catalogue.Heads(), files, true; q.Limit > 0 {
+					reply.Page, err = n.Catalogue.Page(q)
+					dropsARow(&reply.Page)
+					reply.Digest = reply.Page.Digest()
+				}
+				return reply, err
+			})
+			alsoCorrupt(n)
+		})
+	}
+}
+
+func TestTwoKeepersTogetherCannotPassAShortPageForWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		claimed       int64
+		hidden, files int // a negative entry is none
+	}{"in a small archive": {archiveFiles, -1, 10}, "if they withhold the entry": {archiveFiles, 200, 9}, "if they call it large": {maxOwnPageFiles + 1, -1, 9}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLibrarians(t)
+			l.addPageLiars(c.claimed, l.hides(c.hidden, true))
+			reader := l.reader()
+			reader.OwnPages, reader.Timeout = true, 3*time.Second
+			var items []catalogue.Item
+			var warned bool
+			for range 3 { // the reader's line is too slow for the first view to have all the entries
+				v, err := reader.View(t.Context())
+				l.must(err)
+				items, _, err = v.Page(t.Context(), catalogue.Query{Filter: catalogue.Filter{Name: "120?"}, Limit: 50})
+				l.must(err)
+				if warned = v.MayBeShort || strings.Contains(v.Coverage.String(), "may be short"); len(items) < 10 && !warned {
+					t.Errorf("%s, a page with %d of 10 files passes for whole", name, len(items))
+				}
+			}
+			if len(items) != c.files || warned != (c.files < 10) {
+				t.Errorf("%s, the page ends up with %d files, and a warning is %v", name, len(items), warned)
+			}
+		})
+	}
+}
+
+func TestTwoKeepersTogetherCannotLeaveAFileOffAPageOfALargeArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrarians(t)
-		for range 2 {
-			l.addKeeper(archiveFiles, func(n *membership.Node) {
-				rpc.List.Handle(n.Mux, func(_ context.Context, _ rpc.Contact, q catalogue.Query) (reply rpc.ListReply, err error) {
-					if reply.Heads, reply.SyncState.Informed = n.Catalogue.Heads(), true; q.Limit > 0 {
-						reply.Page, err = n.Catalogue.Page(q)
-						dropsARow(&reply.Page)
-						reply.Digest = reply.Page.Digest()
-					}
-					return reply, err
-				})
-			})
-		}
+		l.addPageLiars(maxOwnPageFiles+1, func(*membership.Node) {})
+		reader := l.reader()
+		reader.OwnPages = true
+		v, err := reader.View(t.Context())
+		l.must(err)
 		var seen error
-		if items, _, err := l.view().Page(t.Context(), catalogue.Query{Filter: catalogue.Filter{Name: "120?"}, Limit: 50}); err == nil && len(items) < 10 {
+		if items, _, err := v.Page(t.Context(), catalogue.Query{Filter: catalogue.Filter{Name: "120?"}, Limit: 50}); err == nil && len(items) < 10 {
 			seen = fmt.Errorf("the page has %d of 10 files", len(items))
 		}
-		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal off a viewer's pages, or out of a filtered list of a very large archive.", seen)
+		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal off a list that says that it rests on their word.", seen)
 	})
 }

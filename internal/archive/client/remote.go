@@ -43,6 +43,8 @@ type Remote struct {
 	// TwoHostsSuffice lets a search with a filter rest on two hosts that agree. It is for a reader that repeats its searches
 	// every few seconds, and must answer at once.
 	TwoHostsSuffice bool
+	// OwnPages has views make their own pages while the archive is small. It is for a reader that keeps running, and so reads each entry once.
+	OwnPages bool
 	// Served, if set, is shared with the peer's other readers.
 	Served *Served
 

@@ -53,6 +53,7 @@ type search struct {
 	floor       catalogue.Heads   // what had been served before the search began
 	own         catalogue.Heads   // what the peer's own catalogue has
 	unproven    catalogue.Heads   // how far keepers have agreed on a search with a filter, which only the origin or the logs can confirm
+	onWord      bool              // their word was taken all the same, since the logs were too long to read
 	rereading   bool              // each peer is read from where it was left, however much that repeats
 
 	mu       sync.Mutex // guards what follows, and use
@@ -129,6 +130,7 @@ func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, e
 	if err != nil || s.settled(false) { // the second stops before it has read everything
 		coverage.Current, coverage.Closed = false, false
 	}
+	coverage.Unproven = s.onWord
 	if !coverage.Current {
 		s.giveLaterRecords()
 	}

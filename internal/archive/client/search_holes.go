@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxFilterProofBytes of the logs are read to confirm a search with a filter. They list some 15,000 files that were added one
-	// by one, or 50,000 that were added together. In a larger archive, two hosts' word stands (journal/proof-of-lists-and-copies.md).
+	// by one, or 50,000 that were added together. In a larger archive, the list says that it is unproven (journal/proof-of-lists-and-copies.md).
 	maxFilterProofBytes = 4 << 20
 	// fewMatches entries are so little that the origin can afford to send them again.
 	fewMatches = 16
@@ -35,10 +35,14 @@ func narrows(f catalogue.Filter) bool {
 // doubtAgreement takes back what rests only on keepers that agree. If the search has a filter, it then tries to confirm that again.
 func (s *search) doubtAgreement(ctx context.Context) {
 	filtered, agreed := narrows(s.filter), s.progress.agreed
-	if !s.progress.compared || filtered && (s.TwoHostsSuffice || s.Endpoint.Narrow()) {
+	if !s.progress.compared || filtered && s.TwoHostsSuffice {
 		return
 	}
 	holes := s.holes()
+	if filtered && s.Endpoint.Narrow() {
+		s.onWord = len(holes) > 0
+		return
+	}
 	if filtered && s.origin != nil && len(s.seen) <= fewMatches {
 		s.progress.retract(holes)
 		if s.reread(ctx, *s.origin); s.isConfirmed() {
@@ -61,7 +65,7 @@ func (s *search) doubtAgreement(ctx context.Context) {
 	for _, keeper := range s.progress.heard {
 		s.readLogs(ctx, keeper.Contact, &s.logs, func() bool { return agreed.Ahead(s.progress.agreed) && !tooLarge() })
 	}
-	if tooLarge() {
+	if s.onWord = tooLarge(); s.onWord {
 		s.progress.trust(agreed)
 	} else {
 		s.unproven = agreed

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // This file checks the part of a search that rests on one keeper's word. Each entry is signed with its place in a log,
@@ -49,6 +50,28 @@ func (c *logCopy) add(signed catalogue.Signed, e *catalogue.Entry) {
 		c.bytes += len(signed)
 		c.byLog[signed.Position().Run] += len(signed)
 	}
+}
+
+// addAll adds nothing unless the origin has signed all the entries.
+func (c *logCopy) addAll(origin identity.Key, signed []catalogue.Signed) error {
+	entries, err := catalogue.OpenAll(signed, origin)
+	for i := 0; err == nil && i < len(entries); i++ {
+		c.add(signed[i], entries[i])
+	}
+	return err
+}
+
+// unbroken returns how far the copy has each log from its start.
+func (c *logCopy) unbroken() catalogue.Heads {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heads := catalogue.Heads{}
+	for log := range c.byLog {
+		for c.entries[catalogue.Position{Run: log, Index: heads[log]}].Entry != nil {
+			heads[log]++
+		}
+	}
+	return heads
 }
 
 func (c *logCopy) at(at catalogue.Position) (copiedEntry, bool) {
@@ -148,15 +171,8 @@ func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy
 		before := s.progress.agreed
 		request := rpc.SearchRequest{From: before, Known: s.checkpoints.Serials()}
 		reply, err := rpc.Search.CallWhenFree(ctx, s.Endpoint, from, request, busyTimeout/2)
-		if err != nil {
+		if err != nil || copied.addAll(s.Endpoint.Broadcast, reply.Entries) != nil {
 			return
-		}
-		entries, err := catalogue.OpenAll(reply.Entries, s.Endpoint.Broadcast)
-		if err != nil {
-			return
-		}
-		for i, e := range entries {
-			copied.add(reply.Entries[i], e)
 		}
 		s.followLogs(copied)
 		if !s.progress.agreed.Ahead(before) {

@@ -14,11 +14,17 @@ import (
 	"umbra/internal/base/task"
 )
 
-// This file has how a peer with no catalogue gets pages from keepers. No signature shows that a page is whole, so
-// one keeper makes it and another gives its digest. Both use the same entries, so honest ones always agree.
-// With nobody to give the digest, the peer reads the entries and makes the pages itself.
+// This file has how a peer with no catalogue gets pages. No signature shows that a page is whole, so in a small archive
+// the peer reads the entries and makes the pages itself. In a large one, one keeper makes a page and another gives its digest.
+// Both use the same entries, so honest ones always agree. With nobody to give the digest, the peer makes the pages there too.
 
-const pageFailureLife = 5 * time.Minute
+const (
+	pageFailureLife = 5 * time.Minute
+	// An archive is small up to maxOwnPageFiles. Their entries take at most about 1 MB. A keeper that claims more only makes the view unproven.
+	maxOwnPageFiles = 4000
+	// ownPagesTimeout is how long a view may wait for the entries of a small archive. The next view goes on from there.
+	ownPagesTimeout = 2 * time.Second
+)
 
 var (
 	errFailedLately = errors.New("the keeper has lately failed to make a page")
@@ -55,6 +61,14 @@ type offer struct {
 	entries int64
 }
 
+func furthestOf(offers []offer) catalogue.Heads {
+	heads := catalogue.Heads{}
+	for _, o := range offers {
+		heads = heads.Furthest(o.Heads)
+	}
+	return heads
+}
+
 func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View, error) {
 	ask := func(ctx context.Context, c rpc.Contact) (o offer, err error) {
 		if slices.Contains(avoided, c) {
@@ -86,9 +100,20 @@ func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View,
 		return v, v.searchBeyond(ctx, state, asOf, rpc.MaxExtraBytes)
 	}
 	if !fromOrigin {
+		small := r.OwnPages && best.Files <= maxOwnPageFiles
+		if small && r.copyFileLogs(ctx, best.from.Contact) {
+			served := shared(r.Memory().entries(), r.logs.unbroken())
+			if v, err := r.viewOfLogs(ctx, state); err != errFarBehind {
+				// Keepers that lack some of the copy's entries may lack later ones too.
+				v.MayBeShort = v.MayBeShort || !v.Coverage.Current && served.Ahead(furthestOf(offers))
+				return v, err
+			}
+		}
 		if second, found := r.secondOffer(ctx, offers, ask); found {
 			if v, err := viewOf(&second.from.Contact, shared(best.Heads, second.Heads)); err != errFarBehind {
-				r.logs.drop()
+				if v.Coverage.Unproven = second.from.key != r.Endpoint.Broadcast; !small {
+					r.logs.drop()
+				}
 				return v, err
 			}
 		}
@@ -120,6 +145,24 @@ func (r *Remote) secondOffer(ctx context.Context, offers []offer, ask func(conte
 	}
 	i := slices.IndexFunc(offers, isApart)
 	return offers[max(i, 0)], i >= 0
+}
+
+// copyFileLogs reads from a keeper the entries of files and records that the copy lacks, and reports whether it got to their end in time.
+func (r *Remote) copyFileLogs(ctx context.Context, from rpc.Contact) bool {
+	ctx, cancel := task.WithTimeout(ctx, ownPagesTimeout)
+	defer cancel()
+	for before := -1; r.logs.size() > before; {
+		before = r.logs.size()
+		request := rpc.SearchRequest{From: r.logs.unbroken(), Filter: filesAndRecords, Known: r.Memory().checkpoints.Serials(), Brief: true}
+		reply, err := rpc.Search.CallWhenFree(ctx, r.Endpoint, from, request, ownPagesTimeout)
+		if err != nil || r.logs.addAll(r.Endpoint.Broadcast, reply.Entries) != nil {
+			return false
+		}
+		if r.Memory().noteEntries(headsOf(reply.Entries)); !reply.More {
+			return true
+		}
+	}
+	return false
 }
 
 // viewOfLogs makes the pages here, from a search for all files and records.

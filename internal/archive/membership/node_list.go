@@ -15,7 +15,8 @@ func (n *server) answerList(ctx context.Context, _ rpc.Contact, q catalogue.Quer
 		return reply, errors.New("damage has cost this peer's catalogue some entries")
 	}
 	if q.Limit == 0 && !q.Count {
-		return rpc.ListReply{SyncState: state, Heads: heads, Records: n.Catalogue.RecordCount()}, nil
+		totals := n.Catalogue.Totals()
+		return rpc.ListReply{SyncState: state, Heads: heads, Records: n.Catalogue.RecordCount(), Files: totals.Items - totals.Chunks}, nil
 	}
 	if reply.Page, err = n.Catalogue.Page(q); err != nil {
 		return reply, err

@@ -74,7 +74,8 @@ type ListReply struct {
 	Page      catalogue.Page
 	Digest    catalogue.PageDigest // in place of the page, if the query asks for that
 	Heads     catalogue.Heads
-	Records   int // how many of those entries are records
+	Records   int   // how many of those entries are records
+	Files     int64 // how many files and records they have
 	SyncState SyncState
 }
 

@@ -372,6 +372,7 @@ export const sentences = {
   "Other times are unknown.": "الأوقات الأخرى غير معروفة.",
   "The origin confirms that the list is current.": "يؤكد جهاز البث أن القائمة محدَّثة.",
   "The archive is closed, and this list is complete.": "الأرشيف مغلق، وهذه القائمة كاملة.",
+  "That rests on the word of two keepers, so the list may be short if both of them lie.": "يستند ذلك إلى قول حافظَين اثنين، لذا قد تكون القائمة ناقصة إذا كذب كلاهما.",
   "The keepers in reach list no such file.": "الحافظون الذين يمكن الوصول إليهم لا يذكرون ملفًا كهذا.",
   "The keepers in reach list nothing of the show.": "الحافظون الذين يمكن الوصول إليهم لا يذكرون شيئًا من العرض.",
   "Whether others do is unknown.": "ولا يُعرف ما لدى غيرهم.",

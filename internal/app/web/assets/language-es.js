@@ -369,6 +369,7 @@ export const sentences = {
   "Other times are unknown.": "De otros momentos no se sabe.",
   "The origin confirms that the list is current.": "El origen confirma que la lista está al día.",
   "The archive is closed, and this list is complete.": "El archivo está cerrado, y esta lista está completa.",
+  "That rests on the word of two keepers, so the list may be short if both of them lie.": "Eso se basa en la palabra de dos custodios, así que la lista puede estar incompleta si ambos mienten.",
   "The keepers in reach list no such file.": "Los custodios accesibles no tienen ningún fichero así en su lista.",
   "The keepers in reach list nothing of the show.": "Los custodios accesibles no tienen nada de la emisión en su lista.",
   "Whether others do is unknown.": "No se sabe si otros lo tienen.",

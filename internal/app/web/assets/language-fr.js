@@ -369,6 +369,7 @@ export const sentences = {
   "Other times are unknown.": "Les autres périodes sont inconnues.",
   "The origin confirms that the list is current.": "L’origine confirme que la liste est à jour.",
   "The archive is closed, and this list is complete.": "Les archives sont closes, et cette liste est complète.",
+  "That rests on the word of two keepers, so the list may be short if both of them lie.": "Cela repose sur la parole de deux gardiens, la liste peut donc être incomplète s’ils mentent tous les deux.",
   "The keepers in reach list no such file.": "Les gardiens joignables ne listent aucun fichier de ce genre.",
   "The keepers in reach list nothing of the show.": "Les gardiens joignables ne listent rien de l’émission.",
   "Whether others do is unknown.": "On ne sait pas ce qu’il en est des autres.",
