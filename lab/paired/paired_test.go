@@ -3,6 +3,7 @@ package paired
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,6 +43,17 @@ func TestABuildThatLosesWhereTheOldOneNeverDidIsWorse(t *testing.T) {
 	c := Counts{Old: make([]int64, 8), New: []int64{3, 1, 0, 9, 2, 2, 7, 1}}
 	if r := c.Ratio(); !r.Worse() {
 		t.Errorf("%v gave %v", c, r)
+	}
+}
+
+// There is no interval then, since the ratio without that seed is infinite.
+func TestOneLossOfTheOldBuildHidesNoWorseOne(t *testing.T) {
+	for seeds, want := range map[int]bool{8: false, 9: true} {
+		c := Counts{Old: make([]int64, seeds), New: slices.Repeat([]int64{900}, seeds)}
+		c.Old[0], c.New[0] = 1, 0
+		if r := c.Ratio(); r.Worse() != want {
+			t.Errorf("%v gave %v, and worse is %v", c, r, !want)
+		}
 	}
 }
 

@@ -15,15 +15,20 @@ func (c *Counts) add(old, new int64) { c.Old, c.New = append(c.Old, old), append
 type Ratio struct {
 	Old, New  int64
 	Low, High float64
-	losing    int // the seeds on which the new build lost any
+	// The seeds on which the new build lost more, and less.
+	more, less int
 }
 
 // Ratio finds the interval with a jackknife: it leaves out each seed in turn, and sees how far the ratio's logarithm moves.
 // Losses come mostly from a few seeds, and the interval is then wide, as it should be.
 func (c Counts) Ratio() Ratio {
 	r := Ratio{Old: sum(c.Old), New: sum(c.New), High: math.Inf(1)}
-	for _, lost := range c.New {
-		r.losing += int(min(lost, 1))
+	for i, lost := range c.New {
+		if lost > c.Old[i] {
+			r.more++
+		} else if lost < c.Old[i] {
+			r.less++
+		}
 	}
 	logs, mean := make([]float64, len(c.Old)), 0.0
 	n := float64(len(logs))
@@ -55,11 +60,13 @@ func (r Ratio) Value() float64 {
 	return float64(r.New) / float64(r.Old)
 }
 
-// beyondChance seeds all fall against the same one of two equal builds less than once in 40 times.
+// beyondChance seeds all fall against the same one of two equal builds less than once in 40 times. Against one that falls the other way, it takes two more.
 const beyondChance = 6
 
-// Worse reports whether the whole interval lies above 1, or the new build often lost where the old one never did.
-func (r Ratio) Worse() bool { return r.Low > 1 || r.Old == 0 && r.losing >= beyondChance }
+// Worse reports whether the whole interval lies above 1. If the old build lost on too few seeds for an interval, it counts the seeds.
+func (r Ratio) Worse() bool {
+	return r.Low > 1 || math.IsInf(r.High, 1) && r.New > r.Old && r.more >= beyondChance+2*r.less
+}
 
 func (r Ratio) String() string {
 	if math.IsInf(r.High, 1) {
