@@ -8,7 +8,7 @@
 
 **Fix.** If the count and the number behind rise together, the dip before that is unknown. A first version took any rise of 0.1%, with which one newcomer and one laggard could have made hours of an ordinary ebb unknown. Now the rise must be 5% of the audience and a third of the dip.
 
-**Test.** TestAFewWhoReturnBehindShowThatTheCountLackedThem. TestALongOutageOfAFewViewersIsCountedWhole is an expected failure for smaller parts, which only the viewers could tell of.
+**Test.** TestAFewWhoReturnBehindShowThatTheCountLackedThem. Smaller parts were an expected failure until viewers came to tell of their own outages, as TestAViewerThatReturnsTellsItsWholeOutageOnce shows.
 
 **Why no count can be exact.** To the origin, a viewer whose line has failed equals one that has left. The viewer could tell of its whole loss on its return, but it cannot know whether its counts arrived meanwhile: a line that fails only towards it looks the same as one that fails both ways.
 It would then be counted twice in the first case, and the origin keeps nothing about one viewer by which to notice. One that never returns tells nothing at all. So the report now says "at least".

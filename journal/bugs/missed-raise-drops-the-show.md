@@ -10,6 +10,6 @@
 
 **Other options and wrong turns.** Archiving every such chunk would have an origin upload several copies of a source that is really too fast, at its viewers' cost.
 
-**Test.** TestNoChunkOverTheBudgetIsDeleted.
+**Test.** TestEveryChunkOverTheBudgetGoesToTheArchive.
 
 **Cost.** Viewers still get gaps until the origin hears of the rate.

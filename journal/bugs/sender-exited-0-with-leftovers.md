@@ -13,6 +13,6 @@ Sound from off air went to the same folder, with the advice to add it to the arc
 
 **Not done.** The sender could add the files to the archive itself, but it has no station's key, and could not tell whether they were on air.
 
-**Tests.** TestASenderOwesTheSoundThatNoPictureCarriedUnlessItWasOffAir, TestTheLeftoversOfACardThatWasTakenOutAreStillOwed, TestAnEncoderThatHangsLeavesOnlyABriefSound and TestOnlyFilesThatMayBePartOfTheShowWait
+**Tests.** TestASenderDeliversOrOwesTheSoundThatNoPictureCarriedUnlessItWasOffAir, TestTheLeftoversOfACardThatWasTakenOutAreStillOwed, TestAnEncoderThatHangsLeavesOnlyABriefSound and TestOnlyFilesThatMayBePartOfTheShowWait
 
 **Cost.** A slow camera with sound that is stopped on air leaves such a file. Its user must then delete that and run the sender once more, or close with `--give-up`.
