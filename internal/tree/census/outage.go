@@ -49,7 +49,9 @@ func (o *Outage) Played(now unit.Instant, c *chunk.Chunk, age time.Duration) {
 	case chunk.EpochOf(c.Seq) == chunk.EpochOf(o.newest) && knownEnd == o.knownEnd:
 		retold := min(uint64(o.unheard), skipped)
 		o.untold += uint32(retold)
-		missed = min(missed, time.Duration(skipped)*time.Second) - time.Duration(retold)*time.Second
+		if missed -= time.Duration(retold) * time.Second; skipped-retold <= uint64(MostLostAtOnce) {
+			missed = 0
+		}
 	case o.heardOfEnd:
 		missed = min(missed, c.Time.Sub(knownEnd))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
 
 // totalAfter has one child give the origin a tally in each second, and returns the sums once they are settled.
@@ -41,5 +42,19 @@ func TestMarksThatARestartBringsCancelNoLaterOutage(t *testing.T) {
 	tallies[19] = wire.Tally{People: one, Picture: wire.Picture{Retold: 3}}
 	if got := totalAfter(total, true, tallies...); got.Lost != 4 {
 		t.Errorf("the origin counted %+v", got)
+	}
+}
+
+// A viewer that wakes fetches the last 6 s or so, and may count itself at any point of that.
+func TestAFrozenViewerIsUnaccountedHoweverFarItHasCaughtUp(t *testing.T) {
+	const frozenFor, last = 16, 10
+	for newest := uint64(last + frozenFor - 6); newest <= last+frozenFor; newest++ {
+		var o Outage
+		var told wire.Picture
+		o.Played(start, &chunk.Chunk{Header: chunk.Header{Seq: last}}, time.Second)
+		o.Played(start.Add(frozenFor*time.Second), &chunk.Chunk{Header: chunk.Header{Seq: newest}}, time.Duration(last+frozenFor+1-newest)*time.Second)
+		if o.Retell(&told); told.Unaccounted != 1 {
+			t.Errorf("at chunk %d, it tells %+v", newest, told)
+		}
 	}
 }
