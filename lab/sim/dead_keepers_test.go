@@ -14,9 +14,7 @@ func TestNewKeepersTakeOverPromptlyFromDeadOnes(t *testing.T) {
 		s := smallArchive(t, 3, scenario.Fault{At: scenario.Fixed(10), Do: scenario.Vanish, Who: "crowd:keepers", Share: 1})
 		late := s.Crowds[0]
 		late.Name, late.Arrive = "late", scenario.Range{11, 12}
-		viewer := s.Crowds[0] // without an earlier peer, the origin would wait for its operator
-		viewer.Name, viewer.Count, viewer.KeepMB = "viewer", 1, 0
-		s.Seed, s.Duration, s.Crowds = seed+1, 24, append(s.Crowds, late, viewer)
+		s.Seed, s.Duration, s.Crowds = seed+1, 24, append(s.Crowds, late)
 		s.Ingests = []scenario.Ingest{{At: scenario.Fixed(12), Files: 1, FileMB: scenario.Fixed(0.5), UploadMbps: 20}}
 		s.Fetches = []scenario.Fetch{{At: scenario.Fixed(23), Clients: 1, Count: 1, Of: "largest"}}
 		if r := play(t, s, Options{}); r.ViolationCount > 0 || r.Archive.Fetched != 1 {
