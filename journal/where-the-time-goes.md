@@ -67,6 +67,6 @@ The machines were 36% busy on average, the lab's switch and the tunnels between 
 4. **A full tree makes a slow machine everybody's problem.** The real run agreed with its simulation within 6% on the full picture until 160 s. It then ended with 13% fewer on it, six times the refusals for each join, and a median lag of 2.3 to 3.3 s.
    That began 20 s before the servers were lost, so the fault is not the cause. Three servers were seen below home viewers, and the deepest viewer was 26 hops down, against 15.
    The guess is that starved machines made relays late, late viewers searched, and nothing was spare to catch up with. The run kept no logs that could prove it, and the simulator has no slow machines.
-   Of its 118 violations, 104 were viewers that were over 9 s behind without saying so, and 8 were joiners that were told late.
+   Of its 118 violations, 104 were viewers that were over 9 s behind without saying so, 8 were joiners that were told late, 5 were servers whose stream came from another parent than the one they named, and one "behind" stood for too long.
 
 A wrong guess was that the lab's one conductor would give out first. It used 2 cores, and the origin's counts were right in all 260 readings.
