@@ -41,6 +41,9 @@ Viewers' clocks differ by up to a round trip. One second can so count both those
 A field for "I have just changed" would give a strict bound, but a question to the origin has no room for it. The console instead gives the largest change since the second before as a margin.
 That is exact for one wave of changes, and too small if as many change in each direction for seconds on end.
 
+A copy of the simulator's checker was made to allow for `changing` and `at_least`, and run on about 200 schedules of `--backup` from 6100041. The margin covered 13 for 8 in 6100120, but not 15 for 12 in 6100150.
+`at_least` covered the archive's low count in six schedules, but not all of it in 6100167, 6100203 and 6100239. In the first of those it stayed 11 short to the end. They are not traced.
+
 ## Causes that the console had not seen
 
 - "Viewers see it now" was said by an origin whose line was cut. It cannot tell that from a dead partner, so it now says whom it has reached.

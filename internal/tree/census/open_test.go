@@ -39,6 +39,20 @@ func TestTheCountsSayHowManyMayBeUnderTheWrongPicture(t *testing.T) {
 	}
 }
 
+// In each second, three who are about to leave the small picture are counted there, and so are three who have just taken their places.
+func TestTheMarginCoversAnExchangeThatGoesOn(t *testing.T) {
+	const each = 3
+	full, small := new(Total), new(Total)
+	for i := range uint32(2) {
+		small.Receive(start, new(Link), &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start) - i, People: wire.People{Watching: 2 * each}}}})
+	}
+	var seen error
+	if shown := Read(start.Add(4*time.Second), full, small); shown.Small-shown.Changing > each {
+		seen = fmt.Errorf("%d had the small picture at any moment, and the origin shows %+v", each, shown)
+	}
+	knownbug.Open(t, "If people change picture in both directions for seconds on end, a count can be off by a few more than the console's margin.", seen)
+}
+
 func TestOnePeerCannotMakeUpAnAudience(t *testing.T) {
 	const claimed = 1_000_000
 	total := new(Total)
