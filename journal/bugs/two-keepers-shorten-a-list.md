@@ -6,10 +6,10 @@
 
 **Cause.** A reader checks the signed logs for holes only where a list rests on one host.
 
-**Fix.** None yet. It needs an index that the origin signs, so that a keeper can prove a part of the list whole.
+**Fix.** [Readers now check the logs, or say that they have not](../proof-of-lists-and-copies.md). A full cure needs an index that the origin signs, so that a keeper can prove a part of the list whole.
 
 **Other options and wrong turns.** We tried having no two keepers confirm each other, so that every search reads the logs. That caught the hidden entry. But one keeper that merely claimed more entries could then fail every list, as TestAKeeperThatOnlyClaimsMoreThanTwoOthersFailsNoList showed. Every reader would also fetch the whole catalogue, and one of over 32 MiB would give no list at all. Falling back on the two keepers' word would protect nobody, since they could force that by stalling.
 
-**Test.** TestTwoKeepersTogetherCannotLeaveAFileOut, which is expected to fail.
+**Test.** TestTwoKeepersTogetherCannotLeaveAFileOffAPageOfALargeArchive, which is expected to fail.
 
 **Cost.** None.
