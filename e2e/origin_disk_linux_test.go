@@ -147,12 +147,10 @@ func TestWhatWasPlayedIsArchivedAfterTheOriginIsKilled(t *testing.T) {
 	}
 }
 
-// cutPower kills the origin, and deletes the spool's files after a chunk, as a power cut deletes those that a slow disk had not written.
-// It starts the origin again, and waits until that counts at least so many of them as lost, and no others.
-func cutPower(t *testing.T, origin *node, kept uint64, least int) *node {
+// loseSpool kills the origin, and deletes the spool's files after a chunk, as a power cut deletes those that a slow disk had not written.
+func loseSpool(t *testing.T, origin *node, kept uint64) (deleted int) {
 	t.Helper()
 	origin.kill()
-	deleted := 0
 	files, err := filepath.Glob(filepath.Join(origin.data, "archive", "spool", "*"))
 	must(t, err)
 	for _, file := range files {
@@ -162,6 +160,13 @@ func cutPower(t *testing.T, origin *node, kept uint64, least int) *node {
 			deleted++
 		}
 	}
+	return deleted
+}
+
+// cutPower starts the origin again after loseSpool, and waits until that counts at least so many of those chunks as lost, and no others.
+func cutPower(t *testing.T, origin *node, kept uint64, least int) *node {
+	t.Helper()
+	deleted := loseSpool(t, origin, kept)
 	origin = origin.restart()
 	// The origin first gives keepers 45 s to supply the chunks, so the usual patience begins after that.
 	for settled := time.Now().Add(45 * time.Second); time.Now().Before(settled) && origin.originArchive().Origin.Lost == 0; {
@@ -181,6 +186,25 @@ func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
 	feed(t, origin, 'a')
 	played.waitFor(6)
 	cutPower(t, origin, played.all()[2].seq, 3)
+}
+
+func TestAViewerGivesBackTheSecondsThatAPowerCutTook(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, origin.Link)
+	viewer.get("/past/played") // as its page does, from when on it keeps what it plays
+	played := recordPlayed(t, viewer)
+	feed(t, origin, 'a')
+	played.waitFor(6)
+	deleted := loseSpool(t, origin, played.all()[2].seq)
+	origin = origin.restart()
+	for asked := time.Now().Add(3 * time.Minute); time.Now().Before(asked) && !strings.Contains(origin.stderr.String(), "a viewer gave back"); {
+		time.Sleep(time.Second)
+	}
+	startKeepers(t, origin, 3)
+	if awaitArchived(t, origin, []*recording{played}); deleted < 3 {
+		t.Errorf("the power cut took only %d chunks", deleted)
+	}
 }
 
 func TestSecondsThatAPowerCutTookJustAfterADropAreCounted(t *testing.T) {

@@ -152,6 +152,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if !cfg.Headless {
 		d.Peer.SaveData(v.settings.read().SaveData)
 		v.logChangesOfPicture()
+		v.giveBackLostSeconds()
 	}
 	if err := v.startLimits(); err != nil {
 		return err

@@ -157,6 +157,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	node.Added = r.unconfirmed.arrived
 	r.servePartner()
 	r.serveDebts()
+	r.stream.serveViewers()
 	rpc.Confirm.Handle(node.Mux, r.answerConfirm)
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {

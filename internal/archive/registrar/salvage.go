@@ -144,10 +144,9 @@ func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.R
 	if sha256.Sum256(data) != offer.Hash {
 		return chunk.ErrForged
 	}
-	if err := s.spool.put(spooledOf(&chunk.Chunk{Header: offer.Header, Parts: [][]byte{data}}), 0); err != nil {
+	if err := s.spool.restore(&chunk.Chunk{Header: offer.Header, Parts: [][]byte{data}}); err != nil {
 		return err
 	}
-	s.spool.enqueue(name)
 	s.Log.Info("a keeper supplied a chunk of an earlier run", "seq", offer.Seq, "peer", from.Key)
 	return nil
 }

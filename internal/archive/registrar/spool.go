@@ -159,6 +159,19 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 	return s.fs.Put(spoolPath(item.File.Name), s.encode(item), wait)
 }
 
+// restore queues a chunk of an earlier run that a peer has supplied.
+func (s *spool) restore(c *chunk.Chunk) error {
+	item := spooledOf(c)
+	if err := s.put(item, 0); err != nil {
+		return err
+	}
+	s.enqueue(item.File.Name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.damaged, item.File.Name)
+	return nil
+}
+
 // markIfUnsaved leaves a mark for a chunk that is not archived, unless the disk has its bytes.
 func (s *spool) markIfUnsaved(name string, refused bool) {
 	if refused || !s.fs.Stored(spoolPath(name)) {

@@ -1,0 +1,47 @@
+package archive_test
+
+import (
+	"testing"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chunk"
+)
+
+// Chunk 1 is archived. The origin's disk shows nothing of the chunks 2 to 4, which a viewer has played.
+func TestTheOriginTakesBackOnlyLostChunksThatItHasSigned(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitViewers()
+	s.archived(s.show(1, noise(1000), s.keepers))
+	s.origin.stop()
+	s.origin.start()
+	s.origin.origin.Played(chunk.SliceHeader{Run: 7, Seq: 4, Index: 9, Marks: chunk.Last})
+	lost := func() int64 { return s.origin.origin.Status().Origin.ChunksLost }
+	s.await("the count", func() bool { return lost() == 3 })
+
+	viewer := s.newHost("viewer")
+	viewer.cfg.KeepBytes = 0
+	viewer.start()
+	signedBy := func(signer chunk.Signer) func(uint64) *chunk.Chunk {
+		return func(seq uint64) *chunk.Chunk {
+			return signer.Chunk(chunk.Header{Run: 7, Seq: seq, Time: 1e18, Flags: chunk.Keyframe}, [][]byte{noise(1000)})
+		}
+	}
+	genuine := signedBy(chunk.Signer{Key: s.origin.cfg.Key})
+	for name, played := range map[string]func(uint64) *chunk.Chunk{
+		"another key": signedBy(chunk.Signer{Key: viewer.cfg.Key}),
+		"other bytes": func(seq uint64) *chunk.Chunk {
+			c := genuine(seq)
+			c.Parts[0][0]++
+			return c
+		},
+	} {
+		if viewer.peer.GiveBack(t.Context(), played) == nil || lost() != 3 {
+			t.Errorf("the origin takes a chunk with %s", name)
+		}
+	}
+	must(t, viewer.peer.GiveBack(t.Context(), genuine))
+	for seq := range uint64(3) {
+		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq+2))
+	}
+	s.await("nothing counts as lost", func() bool { return lost() == 0 })
+}
