@@ -43,6 +43,8 @@ The first version also refused stations that were authorised after the witnesses
 
 ## What stays
 
-- A disk that never had a peer has nobody to ask, and goes on.
+Only the second of these is a true limit. The others are choices, since an origin could hold more at the price of clicks in ordinary use.
+
+- A disk that never had a peer has nobody to ask, and goes on. So a snapshot from before the first viewer or keeper takes a replaced token until a keeper or the other origin brings the new one.
 - An earlier peer that was itself cut off from the later run answers for the disk, though it knows no more.
 - A snapshot with memory keeps its token and keys until a peer brings the newer ones. Holding them would shut the operator out at each outage of the line. For a few seconds after it wakes, it still takes its witnesses for fresh.

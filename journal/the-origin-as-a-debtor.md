@@ -39,6 +39,21 @@ and holds the last picture. It has 38 of 38 s. The replay still lacks it.
 It is one entry in the list that senders and stations are in, so the other origin, the checkpoints and `--give-up` needed no change.
 A wrong first guess was that every file in `maybe-on-air/` should count. Each plain end leaves one there, the second that it falls into, so every ordinary event would have needed a click. Only video that counts as lost is owed.
 
-## Not done
+With two origins, each file was archived once, and one that an end at the parted other origin fell into stayed owed. But one `export` in five lacked the file, with no word.
+Both origins had signed the last second, microseconds apart, and the copy that the show leaves out passed for a chunk beyond the span.
 
-A power cut under a hung disk, with no keeper, still loses played seconds. Viewers hold only their last 8 s, and the tree has no message that carries a chunk upwards.
+## A power cut under a hung disk
+
+With no keeper on, only viewers have those seconds. Since they [can go back](going-back.md), programs keep 15 minutes of signed chunks.
+
+| Option | Verdict |
+| --- | --- |
+| Hold each second until the disk has it | Not built. A hung disk would stop the show. |
+| A message of the tree that carries a chunk upwards | Not built. It would share the line with live slices, and every relay would have to pass it on. |
+| The origin calls its viewers, as it does keepers | Not built. Every viewer would have to answer strangers' handshakes. |
+| A viewer calls the origin, and sends what that counts as lost | **Chosen.** Only the origin's own children call, three times after a change of state. The origin takes only numbers that it has counted. |
+
+On real programs, 3 of 6 played seconds were lost without it, and none with it. A wrong guess was that a viewer loses its parent at a restart. It stayed at depth 1 throughout, and never asked.
+
+It is only a part of a cure. Browsers, viewers below another, and those whose page was never opened give nothing back. If the disk took no chunk of a run, the origin counts only the last one, and so asks for no more.
+Two origins take nothing, since a viewer may have played what one signed after the other had ended the show.

@@ -98,7 +98,7 @@ func TestAChunkOutlastsAPowerCutThoughTheDiskIsSlow(t *testing.T) {
 		if afterPowerCut(t, fsys) == 0 {
 			seen = errors.New("viewers may play it, and the next start does not have it")
 		}
-		knownbug.Open(t, "If the origin's disk hangs while no keeper and no backup is on, a power cut loses seconds that viewers have played.", seen)
+		knownbug.Open(t, "If the origin's disk hangs while no keeper and no backup is on, a power cut loses the played seconds that no viewer gives back.", seen)
 	})
 }
 
