@@ -164,6 +164,7 @@ describes the product as it is today.
 - [A sender's late seconds](late-seconds.md)
 - [Readers prove their answer, or say that they doubt it](readers-prove-or-doubt.md)
 - [An end grows old](an-end-grows-old.md)
+- [A viewer names only the causes that it has seen](causes-that-were-seen.md)
 - [The counts say what they lack](counts-say-what-they-lack.md)
 - [Paths across a LAN](paths-across-a-lan.md)
 - [The viewer's states](viewer-states.md)

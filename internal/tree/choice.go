@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/upstream"
+	"umbra/internal/tree/upstream/line"
 )
 
 // This file has what package pictures needs to choose between the two pictures.
@@ -12,8 +13,11 @@ import (
 // Forgo has the viewer give its place up and ask for none, or ask again.
 func (v *Viewer) Forgo(now unit.Instant, forgo bool) { v.up.Forgo(now, forgo) }
 
-// LineIsSlow reports whether the viewer's line is thought too slow for the stream.
-func (v *Viewer) LineIsSlow(now unit.Instant) bool { return v.up.LineIsSlow(now) }
+// ComesTooSlowly reports whether the stream does, or did when it was last tried.
+func (v *Viewer) ComesTooSlowly(now unit.Instant) bool { return v.up.ComesTooSlowly(now) }
+
+// Blame returns what the viewer has seen of the cause of that.
+func (v *Viewer) Blame() line.Cause { return v.up.Blame() }
 
 // Lag returns Status.Lag, at less cost.
 func (v *Viewer) Lag(now unit.Instant) time.Duration { return v.player.Lag(now) }

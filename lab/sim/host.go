@@ -31,6 +31,8 @@ type host struct {
 	use     *lineUse // of its line; nil unless the upload is accounted for
 	rivalry *rivalry // nil unless an upload has competed on its line
 
+	weakLink *netmodel.Link // from its router; nil unless that is a bottleneck
+
 	household []*host // of the first host on a line: all that are on it, in the order in which they came
 	alone     [1]*host
 

@@ -272,7 +272,11 @@ func (h *host) hand(l *letter) {
 		if *packet = l.packet(); packet.Msg == nil {
 			h.seats[seat].fedOnLAN[packet.Picture] = e.onLAN
 		}
-		h.seats[seat].receive(packet, l.size(0, int(l.datagrams)))
+		if h.weakLink != nil {
+			h.seats[seat].receiveWeakly(packet)
+		} else {
+			h.seats[seat].receive(packet, l.size(0, int(l.datagrams)))
+		}
 	}
 	h.shard.worker.recycle(e)
 }

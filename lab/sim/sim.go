@@ -40,7 +40,9 @@ type Options struct {
 	PhonesRelay bool
 	// AlterLine, if not nil, may change the line and the router of each host but the origin's, in each second. The checker is not told.
 	AlterLine func(at time.Duration, line *netmodel.Line, router *netmodel.Router)
-	Trace     *Trace
+	// EachViewer, if not nil, is called for each running viewer in each second.
+	EachViewer func(at time.Duration, v Viewer)
+	Trace      *Trace
 	// Console, if not nil, is given each reading of the console of the origin that acts.
 	Console func(tree.OriginStatus)
 	// Progress, if not nil, is told of each simulated second. It may call glance, which takes time in a large run.
@@ -126,6 +128,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 			s.heedInterrupt(second + time.Second)
 			s.accountForSecond(second)
 			s.alterLines(second)
+			s.visitViewers(second)
 			if second += time.Second; second%memoLife == 0 {
 				s.memo.clear()
 				s.smallMemo.clear()

@@ -54,7 +54,7 @@ interface Status {
 }
 
 type PictureName = "full" | "small";
-type Reason = "room" | "slow-line" | "lost-place" | "saving-data" | "changing";
+type Reason = "room" | "slow-line" | "slow-computer" | "slow-stream" | "lost-place" | "saving-data" | "changing";
 
 interface Showing {
   picture: PictureName;

@@ -11,10 +11,12 @@ import (
 
 // whySmall is what the terminal says for each reason.
 var whySmall = map[pictures.Reason]string{
-	pictures.ForRoom:    "it is waiting for a place in the full picture",
-	pictures.SlowLine:   "this connection is too slow for the full picture",
-	pictures.LostPlace:  "the full picture stopped coming",
-	pictures.SavingData: "you chose to save data",
+	pictures.ForRoom:      "it is waiting for a place in the full picture",
+	pictures.SlowLine:     "this connection is too slow for the full picture",
+	pictures.SlowComputer: "this computer is too busy for the full picture",
+	pictures.SlowStream:   "the full picture comes too slowly",
+	pictures.LostPlace:    "the full picture stopped coming",
+	pictures.SavingData:   "you chose to save data",
 }
 
 // logChangesOfPicture tells the terminal whenever the picture changes, or the reason for it.

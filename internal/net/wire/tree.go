@@ -121,7 +121,7 @@ type Heartbeat struct {
 	Trial     Trial
 	Sibling   identity.Tag // unless it is zero, the child is taking this one's place, and keeps a slot for it
 	Ticket    *Ticket      // from an origin to a child that has settled: proof that it fed the child at this time
-	Quick     bool         // in the small picture's tree: the parent's uplink is much faster than the full picture
+	Quick     bool         // the parent's uplink is much faster than the full picture, and in that one's tree carries it to all its children
 }
 
 // Trial says whether a child's place depends on another peer's moving out of it. A joiner does not start to play until it does not.

@@ -2,6 +2,7 @@ package building
 
 import (
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
@@ -14,14 +15,15 @@ type Receiver interface {
 
 // Reception is how one picture is reaching a screen.
 type Reception struct {
-	Wanted   bool         // the screen has the picture or is trying to get it
-	Depends  bool         // the screen has been watching, and needs this picture in place of the other
-	Played   bool         // the screen has shown a second of it
-	Flowing  bool         // the screen could pass it on
-	Tip      unit.Instant // when its newest slice was signed, or zero
-	Late     bool         // it trails the origin by more than it should
-	Busy     bool         // the screen's own processor holds it up
-	HasSmall bool         // the broadcast has a small picture
+	Wanted   bool          // the screen has the picture or is trying to get it
+	Depends  bool          // the screen has been watching, and needs this picture in place of the other
+	Played   bool          // the screen has shown a second of it
+	Flowing  bool          // the screen could pass it on
+	Tip      unit.Instant  // when its newest slice was signed, or zero
+	Late     bool          // it trails the origin by more than it should
+	Spent    time.Duration // of its time in hand
+	Busy     bool          // the screen's own processor holds it up
+	HasSmall bool          // the broadcast has a small picture
 
 	Parent  identity.ID // the present one, or the one that has just failed; zero if none
 	Indoors bool        // the parent is a neighbour

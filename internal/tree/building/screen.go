@@ -69,12 +69,6 @@ type Screen struct {
 	lookAt, wakeAt unit.Instant
 }
 
-type feed struct {
-	from Receiver // nil while the process is not in that tree
-	Reception
-	outsideAt unit.Instant // when the picture last came well from outside
-}
-
 // NewScreen returns a screen that looks for its neighbours as soon as it knows its public address.
 func NewScreen(now unit.Instant, cfg Config) *Screen {
 	s := &Screen{node: cfg.Node, lan: cfg.LAN, rand: randomFrom(cfg.Seed, "screen"), browser: cfg.LAN.Traits().Browser, leaf: cfg.Leaf, server: cfg.Server}
@@ -205,11 +199,11 @@ func (s *Screen) read(now unit.Instant, picture chunk.Picture) {
 		return
 	}
 	forged := f.Forged
-	f.Reception = f.from.Reception(now)
+	f.read(now)
 	s.watch.cheated = s.watch.cheated || f.Indoors && f.Forged > forged && s.family.parent != nil && f.Parent == s.family.parent.id
 	if f.Indoors || !f.Wanted {
 		f.outsideAt = 0
-	} else if f.Flowing && f.Healthy {
+	} else if f.Flowing && f.sound() {
 		f.outsideAt = now
 	}
 	if f.outsideAt != 0 && now.Sub(f.outsideAt) < tuning.MeritLasts {
@@ -242,7 +236,7 @@ func (s *Screen) usualPlaces() int {
 
 // sound reports whether either picture arrives as it should.
 func (s *Screen) sound() bool {
-	return s.feeds[chunk.Full].Healthy || s.feeds[chunk.Small].Healthy
+	return s.feeds[chunk.Full].sound() || s.feeds[chunk.Small].sound()
 }
 
 func (s *Screen) head() wire.Head {

@@ -121,10 +121,15 @@ func (s *Screen) meetHeir(now unit.Instant) {
 	}
 }
 
+// mayAsk reports whether a neighbour is outside the screen's subtree, and has not failed it.
+func (s *Screen) mayAsk(now unit.Instant, n *neighbour) bool {
+	fresh := n.said != nil && n.heardAt > n.refusedAt && now.Sub(n.refusedAt) > tuning.GrantTime
+	return fresh && n.lease == nil && !slices.Contains(n.said.Path, s.node.ID.Tag()) && !s.meetings.distrusts(now, n.id)
+}
+
 func (s *Screen) bestNeighbour(now unit.Instant) (best *neighbour) {
 	for _, n := range s.neighbours {
-		fresh := n.said != nil && n.heardAt > n.refusedAt && now.Sub(n.refusedAt) > tuning.GrantTime
-		if !fresh || n.lease != nil || !s.suits(&n.said.Door) || slices.Contains(n.said.Path, s.node.ID.Tag()) || s.meetings.distrusts(now, n.id) {
+		if !s.mayAsk(now, n) || !s.suits(&n.said.Door) {
 			continue
 		}
 		if best == nil || compareDoors(&n.said.Door, &best.said.Door) < 0 {

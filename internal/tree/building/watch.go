@@ -11,8 +11,8 @@ import (
 
 // watch holds a parent to what it says. Whatever a neighbour claims, it can cost a screen only time.
 type watch struct {
-	// owed rises while the parent has a picture that does not arrive, and falls half as fast.
-	owed     time.Duration
+	owed     tally // the parent has a picture that does not arrive
+	dark     tally // no picture arrives as it should
 	lookedAt unit.Instant
 	cheated  bool // the parent has sent a forged slice
 	lack     lack
@@ -26,6 +26,16 @@ type watch struct {
 	// A screen that wants only the small picture fetches it by itself once its parent has lacked it for a while, since smallAt.
 	smallAt      unit.Instant
 	fetchesSmall bool
+}
+
+// tally is the time for which something has been wrong. It falls half as fast while all is well, so a good moment does not undo it.
+type tally time.Duration
+
+func (t *tally) add(passed time.Duration, wrong bool) {
+	if !wrong {
+		passed /= -2
+	}
+	*t = min(max(0, *t+tally(passed)), tally(tuning.HeirPatience))
 }
 
 // lack is what a screen has to wait for.
@@ -54,15 +64,13 @@ func (s *Screen) judgeParent(now unit.Instant) {
 		}
 	}
 	passed := min(now.Sub(w.lookedAt), 2*lookEvery)
-	if !owed {
-		passed /= -2
-	}
-	w.owed, w.lookedAt = max(0, w.owed+passed), now
-	switch {
+	w.owed.add(passed, owed)
+	w.dark.add(passed, !s.sound())
+	switch w.lookedAt = now; {
 	case silent && now.Sub(parent.heardAt) > s.node.Tuning.Silence:
 		parent.refusedAt = now
 		s.family.leave(now)
-	case w.cheated || w.owed > tuning.CheatedAfter:
+	case w.cheated || w.owed > tally(tuning.CheatedAfter):
 		s.meetings.shun(shunned{peer: parent.id, until: now.Add(tuning.AvoidFor)})
 		s.family.leave(now)
 	case s.merit.Picture() > parent.said.Head.Merit.Picture() && s.places > 0 && (s.feeds[chunk.Full].Fitted || !s.testsLine()):
@@ -71,9 +79,28 @@ func (s *Screen) judgeParent(now unit.Instant) {
 		if s.merit.Picture() == wire.GetsFull { // it was the old head's own link that was slow, and not the line
 			s.slowUntil, s.downlink = 0, 0
 		}
+	case s.betterFed(now) != nil:
+		better := s.betterFed(now)
+		parent.refusedAt = now
+		s.family.leave(now)
+		s.family.asked, s.family.askedAt = better, now
 	default:
 		s.judgeWait(now)
 	}
+}
+
+// betterFed returns a neighbour with a place and a sound picture, if neither this screen nor its parent has one.
+// A parent on a weak link is still heard, so nothing else would make its children follow the heir.
+func (s *Screen) betterFed(now unit.Instant) *neighbour {
+	if s.sound() || s.family.parent.said.Sound || s.watch.dark < tally(tuning.CheatedAfter) {
+		return nil
+	}
+	for _, n := range s.neighbours {
+		if s.mayAsk(now, n) && n.said.Sound && takes(vacancyAt(&n.said.Door), s.family.best) {
+			return n
+		}
+	}
+	return nil
 }
 
 // testsLine reports whether the screen gets the full picture from outside, over a line that its head calls slow.
@@ -107,6 +134,8 @@ func (s *Screen) judgeWait(now unit.Instant) {
 			patience = max(w.retestAt.Sub(now), tuning.HeirPatience)
 		} else if lacks != heirLacksAll {
 			patience = unit.Jitter(s.rand, patience)
+		} else if lacks != w.lack {
+			patience -= time.Duration(w.dark)
 		}
 		w.lack, w.outingAt = lacks, now.Add(patience)
 	}

@@ -29,6 +29,14 @@ type lastHeartbeat struct {
 	bulletin *wire.SignedBulletin
 }
 
+// needed returns the upload without which a child of the full picture could be short of it, however fast its own line.
+func (st *Subtree) needed() unit.Rate {
+	if st.node.Small() {
+		return 0
+	}
+	return st.node.Rate * unit.Rate(st.children.Len())
+}
+
 // heartbeat returns what to tell a child of its place, and notes that it has been told.
 func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	p := &st.node.Position
@@ -37,7 +45,7 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		Prove: ch.audit.askedAt != 0, Queue: ch.link.LineQueue(now), Trial: st.children.trialOf(ch),
 	}
 	ch.link.Feedback(now) // the next heartbeat tells of the queue from here on
-	m.Quick = st.node.Small() && st.node.Uplink.Line() >= st.node.Full().Rate.Times(quickUplink)
+	m.Quick = st.node.Uplink.Line() >= max(st.node.Full().Rate.Times(quickUplink), st.needed())
 	if holder := st.children.predecessor(ch); holder != nil {
 		m.Sibling = holder.id().Tag()
 	}

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/upstream/line"
 	"umbra/internal/tuning"
 )
 
@@ -15,11 +16,15 @@ type Reason string
 
 // Reasons.
 const (
-	ForRoom    Reason = "room"        // it has not yet been given a place
-	SlowLine   Reason = "slow-line"   // its line cannot carry the full picture
-	LostPlace  Reason = "lost-place"  // it had the full picture, and is looking for another parent
-	SavingData Reason = "saving-data" // its user has chosen the small picture
+	ForRoom      Reason = "room"          // it has not yet been given a place
+	SlowLine     Reason = "slow-line"     // its line cannot carry the full picture
+	SlowComputer Reason = "slow-computer" // its processor cannot keep up with the full picture
+	SlowStream   Reason = "slow-stream"   // the full picture comes too slowly, perhaps because its parent is short of upload
+	LostPlace    Reason = "lost-place"    // it had the full picture, and is looking for another parent
+	SavingData   Reason = "saving-data"   // its user has chosen the small picture
 )
+
+var slowReasons = [...]Reason{line.OwnLine: SlowLine, line.OwnComputer: SlowComputer, line.Unknown: SlowStream}
 
 // Showing says what is on a viewer's screen.
 type Showing struct {
@@ -71,8 +76,8 @@ func (v *Viewer) reason(now unit.Instant) Reason {
 	switch {
 	case v.saving():
 		return SavingData
-	case v.Full.LineIsSlow(now):
-		return SlowLine
+	case v.Full.ComesTooSlowly(now):
+		return slowReasons[v.Full.Blame()]
 	case v.screen.admitted && !v.choice.forwent:
 		return LostPlace
 	}
@@ -113,7 +118,7 @@ func (v *Viewer) lacksFull(now unit.Instant) bool {
 	case state == playout.Ended: // one that is in the small tree waits there for a reopening
 		return v.small != nil && v.Full.Parent().IsZero()
 	case !v.screen.admitted:
-		return v.Full.LineIsSlow(now)
+		return v.Full.ComesTooSlowly(now)
 	}
 	return v.Full.AtRisk(now)
 }

@@ -390,3 +390,41 @@ func (h *home) expectLag(lag time.Duration) {
 		h.Errorf("after %v, the lag is given as %v", h.passed, lag)
 	}
 }
+
+// slowAsker is a viewer's line on which the requests for the time wait.
+type slowAsker struct {
+	eye
+	held *[]arrival
+	wait *time.Duration
+}
+
+func (s slowAsker) Send(p *wire.Packet) {
+	switch p.Msg.(type) {
+	case *wire.Ask, *wire.StampRequest:
+		*s.held = append(*s.held, arrival{s.home.now.Add(*s.wait), *p})
+	default:
+		s.eye.Send(p)
+	}
+}
+
+func (s slowAsker) run(seconds int) {
+	for range 50 * seconds {
+		s.home.run(0.02)
+		for held := s.held; len(*held) > 0 && (*held)[0].at <= s.home.now; *held = (*held)[1:] {
+			s.eye.Send(&(*held)[0].Packet)
+		}
+	}
+}
+
+func TestAViewerStopsOverratingItsLagOnceItsComputerHasTime(t *testing.T) {
+	h := newHome(t, fastLine)
+	line := slowAsker{eye{h.below, h, chunk.Full}, new([]arrival), new(1800 * time.Millisecond)}
+	h.viewer = NewViewer(h.now, h.viewer.cfg, line)
+	line.run(120)
+	if s := h.viewer.Showing(h.now); s.State != playout.Live || s.Lag < *line.wait+time.Second {
+		t.Fatalf("while its requests are slow, it shows %+v", s)
+	}
+	*line.wait = 0
+	line.run(25)
+	h.expectLag(h.viewer.Showing(h.now).Lag)
+}

@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
@@ -29,6 +31,14 @@ func (u *Upstream) small() *Upstream {
 		return nil
 	}
 	return u.counterpart
+}
+
+// clogLasts is how long the small picture takes to get over a try for the full one, over TCP on a slow line.
+const clogLasts = 10 * time.Second
+
+// clogsLine reports whether the full picture has lately come over TCP, on a line that is too slow for it.
+func (u *Upstream) clogsLine(now unit.Instant) bool {
+	return u.node.Conns.NAT.Traits().OverTCP && u.line.Shortfall.TooSlow && (u.parent.Link != nil || now.Sub(u.parent.NewSliceAt) < clogLasts)
 }
 
 // HearsOfSmall reports whether the origin sends a small picture. Until a bulletin has come, an entry peer's word is enough.

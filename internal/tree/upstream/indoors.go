@@ -33,7 +33,7 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 		Flowing: u.parent.Flowing(now), Silent: l != nil && u.parent.Trouble == parent.Silent, Relays: u.down.Children.Len() > 0,
 		Healthy:  l != nil && u.parent.Trouble == parent.Healthy && now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter && u.player.InHand(now) > tuning.Spent,
 		Strained: u.line.Shortfall.Choked > 0 || u.line.Shortfall.Full(), Late: u.parent.Late(now), Fitted: u.line.Shortfall.Carried > 2*tuning.LevelFor,
-		Choked: u.line.Shortfall.Choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged,
+		Choked: u.line.Shortfall.Choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, Spent: playout.MostInHand - u.player.InHand(now),
 		SlowLine: u.line.Shortfall.Proven() || u.state.Rests() && !u.rest.Forgone, HasSmall: u.HearsOfSmall(),
 	}
 	// The last verdict on the line stands until more comes, but a parent that has nothing to send fills no line.

@@ -6,6 +6,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/census"
+	"umbra/internal/tree/upstream/line"
 	"umbra/internal/tuning"
 )
 
@@ -48,7 +49,7 @@ func (u viewer) Stuck(now unit.Instant) (why wire.Stuck) {
 
 // NeedsSmall implements count.Viewer.
 func (u viewer) NeedsSmall(now unit.Instant) bool {
-	return u.node.Small() && (u.counterpart.rest.Forgone || u.counterpart.LineIsSlow(now))
+	return u.node.Small() && (u.counterpart.rest.Forgone || u.counterpart.ComesTooSlowly(now) && u.counterpart.Blame() != line.Unknown)
 }
 
 // Children implements count.Viewer, for those indoors and outside.

@@ -3,6 +3,7 @@ package upstream
 import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/upstream/parent"
@@ -64,6 +65,8 @@ func (u *Upstream) measureLine(now unit.Instant, l *parent.Link, p *wire.Packet,
 		u.line.Shortfall.Met(l.NewestQueue()-n.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
 	}
 	u.line.Shortfall.Arrived(now, l.Peer.ID, p, n.Store.Head(), n.Rate)
+	quick := l.Indoors() || l.Feed == nil || l.Feed.Heartbeat == nil || l.Feed.Heartbeat.Quick
+	u.line.Judge(now, p.Waited > lane.StrainQueue || n.Rounds.Stalled(now), quick)
 }
 
 func (u *Upstream) onData(now unit.Instant, l *parent.Link, d *wire.Data) {

@@ -124,6 +124,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.sharing.Round(now)
 	u.rest.Round(now)
 	n.Narrow = u.line.Downlink.Narrow(n.Rate, u.down.FastestTimed())
+	u.line.Clogged = n.Small() && u.counterpart.clogsLine(now)
 	u.sumUp(now)
 	u.parent.ExpireAvoided(now)
 	u.player.RepairTime, u.player.SkipMargin = u.line.RepairTime(), u.skipMargin()

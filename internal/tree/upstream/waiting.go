@@ -42,6 +42,23 @@ func (u *Upstream) followWait(now unit.Instant) {
 
 // WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
+	cause := u.suspectedCause(now)
+	if cause == ForDownload && u.Blame() != line.OwnLine {
+		return ""
+	}
+	return cause
+}
+
+// Blame returns what the viewer has seen of the cause, while ComesTooSlowly.
+func (u *Upstream) Blame() line.Cause {
+	if cause := u.line.Blame.Cause; cause != line.Unknown || u.rest.Width != line.TooNarrow {
+		return cause
+	}
+	return line.OwnLine
+}
+
+// suspectedCause is WaitCause, but takes any stream that comes too slowly for a slow line.
+func (u *Upstream) suspectedCause(now unit.Instant) WaitCause {
 	shown, _ := u.player.StateAt(now)
 	switch w := &u.waiting; {
 	case u.rest.Forgone:
@@ -79,9 +96,9 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 // Backdate says how long the user had waited before the node started.
 func (u *Upstream) Backdate(waited time.Duration) { u.standing.Born = u.standing.Born.Add(-waited) }
 
-// LineIsSlow reports whether the viewer's line is thought too slow for the stream.
-func (u *Upstream) LineIsSlow(now unit.Instant) bool {
-	return u.blamesLine(now) || u.line.Shortfall.Suspect() && !u.Idle(now) || u.WaitCause(now) == ForDownload
+// ComesTooSlowly reports whether the stream does, or did when it was last tried.
+func (u *Upstream) ComesTooSlowly(now unit.Instant) bool {
+	return u.blamesLine(now) || u.line.Shortfall.Suspect() && !u.Idle(now) || u.suspectedCause(now) == ForDownload
 }
 
 // blamesLine reports whether the line was found too slow, and that verdict still stands. A slow parent looks the same as a slow line,

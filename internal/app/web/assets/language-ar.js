@@ -82,6 +82,8 @@ export const sentences = {
   "This is the small picture, because there is no place for you in the full one yet.": "هذه هي الصورة الصغيرة، لأنه لا مكان لك في الصورة الكاملة بعد.",
   "It changes by itself when one opens.": "ستتغير تلقائيًا عندما يتوفر مكان.",
   "This is the small picture, because your connection is too slow for the full one.": "هذه هي الصورة الصغيرة، لأن اتصالك أبطأ من أن يحمل الصورة الكاملة.",
+  "This is the small picture, because this device is too busy for the full one.": "هذه هي الصورة الصغيرة، لأن هذا الجهاز مشغول جدًا ولا يقدر على الصورة الكاملة.",
+  "This is the small picture, because the full one comes too slowly.": "هذه هي الصورة الصغيرة، لأن الصورة الكاملة تصل ببطء شديد.",
   "This is the small picture, because the full one stopped coming.": "هذه هي الصورة الصغيرة، لأن الصورة الكاملة توقفت عن الوصول.",
   "It changes back by itself.": "ستعود تلقائيًا.",
   "This is the small picture, because you chose to save data.": "هذه هي الصورة الصغيرة، لأنك اخترت توفير البيانات.",

@@ -79,6 +79,8 @@ export const sentences = {
   "This is the small picture, because there is no place for you in the full one yet.": "Esta es la imagen pequeña, porque aún no hay sitio para ti en la completa.",
   "It changes by itself when one opens.": "Cambiará sola cuando quede uno libre.",
   "This is the small picture, because your connection is too slow for the full one.": "Esta es la imagen pequeña, porque tu conexión es demasiado lenta para la completa.",
+  "This is the small picture, because this device is too busy for the full one.": "Esta es la imagen pequeña, porque este dispositivo está demasiado ocupado para la completa.",
+  "This is the small picture, because the full one comes too slowly.": "Esta es la imagen pequeña, porque la completa llega demasiado despacio.",
   "This is the small picture, because the full one stopped coming.": "Esta es la imagen pequeña, porque la completa ha dejado de llegar.",
   "It changes back by itself.": "Volverá a cambiar sola.",
   "This is the small picture, because you chose to save data.": "Esta es la imagen pequeña, porque has elegido ahorrar datos.",

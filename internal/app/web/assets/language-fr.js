@@ -79,6 +79,8 @@ export const sentences = {
   "This is the small picture, because there is no place for you in the full one yet.": "Vous voyez la petite image, car il n’y a pas encore de place pour la pleine qualité.",
   "It changes by itself when one opens.": "Elle changera d’elle-même dès qu’une place se libère.",
   "This is the small picture, because your connection is too slow for the full one.": "Vous voyez la petite image, car votre connexion est trop lente pour la pleine qualité.",
+  "This is the small picture, because this device is too busy for the full one.": "Vous voyez la petite image, car cet appareil est trop occupé pour la pleine qualité.",
+  "This is the small picture, because the full one comes too slowly.": "Vous voyez la petite image, car la pleine qualité arrive trop lentement.",
   "This is the small picture, because the full one stopped coming.": "Vous voyez la petite image, car la pleine qualité n’arrive plus.",
   "It changes back by itself.": "Elle reviendra d’elle-même.",
   "This is the small picture, because you chose to save data.": "Vous voyez la petite image, car vous avez choisi d’économiser les données.",

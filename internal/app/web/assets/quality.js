@@ -7,6 +7,8 @@ import { find, setAttribute, show, write } from "./dom.js";
 const WHY_SMALL = {
   "room": "This is the small picture, because there is no place for you in the full one yet. It changes by itself when one opens.",
   "slow-line": "This is the small picture, because your connection is too slow for the full one.",
+  "slow-computer": "This is the small picture, because this device is too busy for the full one.",
+  "slow-stream": "This is the small picture, because the full one comes too slowly. It changes back by itself.",
   "lost-place": "This is the small picture, because the full one stopped coming. It changes back by itself.",
   "saving-data": "This is the small picture, because you chose to save data.",
   "changing": "Changing to the full picture.",

@@ -21,6 +21,11 @@ type Line struct {
 	Shortfall Shortfall
 	// AnswerTrip is the round trip of the last question for a place.
 	AnswerTrip time.Duration
+	// Clogged says that the small picture waits behind what a try for the full one has left in the TCP connections of a slow line.
+	// That passes, whereas a change of parent would put one more backlog on the line.
+	Clogged bool
+	// Blame is for the last interval in which the stream came too slowly.
+	Blame Blame
 
 	node       *local.Node
 	pauses     lane.Peak     // between datagrams from the parent

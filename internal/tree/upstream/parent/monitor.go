@@ -61,6 +61,10 @@ func (p *Parent) Diagnose(now unit.Instant) (Trouble, unit.Instant) {
 	n, l := p.node, p.Link
 	silentAt, stuckAt := l.HeardAt.Add(p.line.Silence()), p.stuckAt(now, l)
 	starvedAt := max(p.ProgressAt, p.Since).Add(tuning.StarvedAfter + p.line.RepairTime() + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
+	if p.waitsForClog(now) {
+		p.owedSince, p.compareAt = 0, 0
+		return Healthy, now.Add(tuning.QuickRound)
+	}
 	if now >= p.compareAt {
 		lateness := p.player.Lateness(now)
 		p.isSlow = p.compareAt != 0 && p.Late(now) && lateness > p.lateness-tuning.SlowFor/20 && p.ClockAgrees()
@@ -84,6 +88,12 @@ func (p *Parent) Diagnose(now unit.Instant) (Trouble, unit.Instant) {
 		return Slow, min(silentAt, stuckAt, starvedAt)
 	}
 	return Healthy, min(silentAt, stuckAt, starvedAt)
+}
+
+// waitsForClog reports whether the viewer bears with a parent that is alive, because its own connections hold the stream up.
+func (p *Parent) waitsForClog(now unit.Instant) bool {
+	hasMore := p.Ahead(0) || now.Sub(p.ProgressAt) < 2*tuning.StarvedAfter
+	return p.line.Clogged && hasMore && now.Sub(p.Link.HeardAt) < tuning.SuspectAfter && p.player.InHand(now) > tuning.Spent
 }
 
 // ownLine reports whether the node is late because of its own line: that is full, or was lately and the parent has plenty to send.

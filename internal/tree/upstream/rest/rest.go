@@ -127,10 +127,16 @@ func (r *Rest) ends() unit.Instant {
 // awaitsSmall reports whether the small picture has yet to make up the time that the last try cost it. Another try would leave the viewer dark.
 func (r *Rest) awaitsSmall(now unit.Instant) bool {
 	small := r.small()
-	if small == nil || r.Width == line.MayBeWide && !small.Line.Shortfall.Strained() { // that is late for some reason further up
+	needed := tuning.CutOffRisk
+	switch {
+	case small == nil:
+		return false
+	case r.Node.Conns.NAT.Traits().OverTCP: // any line seems wide there, and what a try has left in the connection takes seconds to pass
+		needed = tuning.ChokedRisk
+	case r.Width == line.MayBeWide && !small.Line.Shortfall.Strained(): // that is late for some reason further up
 		return false
 	}
-	return small.Parent.Link != nil && small.Player.InHand(now) < tuning.CutOffRisk && now.Sub(r.began) < recoveredAfter
+	return small.Parent.Link != nil && small.Player.InHand(now) < needed && now.Sub(r.began) < recoveredAfter
 }
 
 // length returns how long the next rest lasts.

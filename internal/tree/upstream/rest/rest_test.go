@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/local"
@@ -20,10 +21,12 @@ func TestARestWaitsForTheSmallPictureOnlyIfTheLineMayHaveMadeItLate(t *testing.T
 	small.Player.Store.Add(&chunk.Slice{SliceHeader: chunk.SliceHeader{Pos: chunk.FirstPos(1), Run: 1, Time: now.Add(-4 * time.Second)}}, false)
 	r := Rest{Config: Config{Node: &local.Node{Counterpart: new(local.Node)}}, Counterpart: small, began: now}
 	for _, c := range []struct {
-		width  line.Width
-		choked time.Duration
-		want   bool
-	}{{line.UnknownWidth, 0, true}, {line.MayBeWide, time.Second, true}, {line.MayBeWide, 0, false}} {
+		width   line.Width
+		choked  time.Duration
+		overTCP bool
+		want    bool
+	}{{line.UnknownWidth, 0, false, true}, {line.MayBeWide, time.Second, false, true}, {line.MayBeWide, 0, false, false}, {line.MayBeWide, 0, true, true}} {
+		r.Node.Conns.NAT = &nat.Reachability{Traits: func() nat.Traits { return nat.Traits{OverTCP: c.overTCP} }}
 		r.Width, small.Line.Shortfall.Choked = c.width, c.choked
 		if got := r.awaitsSmall(now); got != c.want {
 			t.Errorf("with %+v, waiting is %v", c, got)
