@@ -150,11 +150,10 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		lacksSome := p.pages == nil && (len(found.Items) == 0 || len(filter.Unmatched(found.Items)) > 0)
 		if err == nil && p.fromLink() && !found.Coverage.Current && (lacksSome || p.needsWholeList(filter, found.Items)) {
 			// An origin that has been off for long confirms no list until its operator vouches, but it gives all that it has.
-			answers := p.OriginMayConfirm(cmd.Context())
-			if answers {
+			if p.OriginMayConfirm(cmd.Context()) {
 				found, err = p.selectItems(filter, keep, mayPage)
 			}
-			if (!answers || p.MayLackOtherOrigin()) && !found.Coverage.Current && p.needsWholeList(filter, found.Items) {
+			if !p.HeardOrigins() && !found.Coverage.Current && p.needsWholeList(filter, found.Items) {
 				p.mayLackItems = true
 			}
 		}

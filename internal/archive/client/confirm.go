@@ -26,8 +26,9 @@ func (r *Remote) ConfirmPatience() time.Duration {
 	return originTimeout
 }
 
-// MayLackOtherOrigin reports whether the last origin that a search read is one of two, and has said rpc.ConfirmReply.OtherSilent.
-func (r *Remote) MayLackOtherOrigin() bool { return r.otherSilent.Load() }
+// HeardOrigins reports whether a search has read an origin to its end since OriginMayConfirm.
+// One of two origins must also have answered, and not with rpc.ConfirmReply.OtherSilent.
+func (r *Remote) HeardOrigins() bool { return r.heardOrigins.Load() }
 
 // readOrigin reads the origin to its end, and has it confirm the list if it can.
 func (s *search) readOrigin(ctx context.Context, origin rpc.Contact) {
@@ -37,16 +38,17 @@ func (s *search) readOrigin(ctx context.Context, origin rpc.Contact) {
 	}
 	s.lastOrigin.Store(&origin)
 	if s.current != nil || !slices.ContainsFunc(s.checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Paired }) {
+		s.heardOrigins.Store(true)
 		return
 	}
 	reply, err := rpc.Confirm.Call(ctx, s.Endpoint, origin, s.ConfirmPatience())
-	s.otherSilent.Store(err == nil && reply.OtherSilent)
+	s.heardOrigins.Store(err == nil && !reply.OtherSilent)
 	if err != nil || !reply.Current {
 		return
 	}
 	s.current = catalogue.Heads{}.Furthest(reply.Heads)
-	if s.current.Ahead(s.reached) {
-		s.readAll(ctx, origin) // if this fails, the list is not current
+	if s.current.Ahead(s.reached) && s.readAll(ctx, origin) != nil { // the list is then not current
+		s.heardOrigins.Store(false)
 	}
 }
 

@@ -56,7 +56,7 @@ type Remote struct {
 	originAwaited atomic.Pointer[time.Time]   // when awaitOrigin last gave up
 	lastOrigin    atomic.Pointer[rpc.Contact] // where a search last read the origin
 	needsCurrent  atomic.Bool                 // see ConfirmPatience
-	otherSilent   atomic.Bool                 // see MayLackOtherOrigin
+	heardOrigins  atomic.Bool                 // see HeardOrigins
 	discovering   sync.Mutex
 	mu            sync.Mutex
 	// contacts are the keepers to ask. Those that answered most recently come first.

@@ -95,6 +95,7 @@ func (r *Remote) awaitOrigin(ctx context.Context) (rpc.Contact, bool) {
 // OriginMayConfirm is for a caller that needs a current list, and has got another. Searches do not wait for an origin that is
 // slow or was lately silent, but this does. If it reports true, the next search reads the origin.
 func (r *Remote) OriginMayConfirm(ctx context.Context) bool {
+	r.heardOrigins.Store(false)
 	_, up := r.awaitOrigin(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
