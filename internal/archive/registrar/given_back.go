@@ -16,7 +16,7 @@ import (
 
 func (s *stream) serveViewers() {
 	rpc.ListLost.Handle(s.Mux, s.listLost)
-	rpc.PassChunk.Handle(s.Mux, s.takeBack)
+	rpc.GiveBack.Handle(s.Mux, s.takeBack)
 }
 
 func (s *stream) wantedBack() (refs []rpc.ChunkRef) {
