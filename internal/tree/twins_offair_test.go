@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -118,8 +119,13 @@ func TestViewersWhoseOriginStoppedDoubtTheEndUntilTheyFindTheOther(t *testing.T)
 	if slices.ContainsFunc(viewers, func(v *machine) bool { s := v.Status(w.now); return s.State == playout.Ended && !s.EndUnsure }) {
 		t.Error("a viewer that hears no origin says that the show has ended, with no doubt")
 	}
+	var seen error
+	if slices.ContainsFunc(viewers, func(v *machine) bool { return v.Status(w.now).State == playout.Ended }) {
+		seen = errors.New("25 round trips after the backup's line is back, a viewer says ended")
+	}
 	w.run(4500 * time.Millisecond)
 	w.expect("5 s after the backup's line is back", playout.Live, viewers)
+	knownbug.Open(t, "If an origin stops before it has heard of a reopening, its viewers say \"ended\", and that they are not sure, until they have found the other.", seen)
 }
 
 // backlogFromOffAir has some viewers stay with the first origin. The others reach neither during the time off air, so they cannot know of it.
