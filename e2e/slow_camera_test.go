@@ -100,7 +100,7 @@ func TestThePageDatesAPictureThatItHasGoneBackTo(t *testing.T) {
 func TestThePagesKeepThePicturesThatTheyPlayWhenKeyframesAreRare(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
-		"fed by the node": `import("/tab/source.js").then(async ({VideoSource}) => {
+		"fed by the node": `import("/source.js").then(async ({VideoSource}) => {
 			const get = async (name) => new Uint8Array(await (await fetch(name)).arrayBuffer()), source = new VideoSource(v, () => {});
 			source.add({type: 'video/mp4; codecs="avc1.64001e,mp4a.40.2"', bytes: await get("init.mp4"), startS: 0, endS: 0});
 			for (let i = 0; i < 50; i++) source.add({bytes: await get(i + ".m4s"), startS: 10 + i, endS: 11 + i}, -10); // a splicer begins at 10 s
