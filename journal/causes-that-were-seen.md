@@ -51,7 +51,9 @@ Holding a connection's waiting data to half a second made the dips a little shor
 Among 35,000 processes on starved machines, "behind" came up to 2.7 s late on `/played`. It had to wait for the tree's turn, and then pass two goroutines. Each chunk now carries the time until which it is live, and the
 goroutine that writes `/played` has its own timer. That run was not repeated. A process that is not scheduled at all still says nothing, and saying "behind" early would be untrue.
 
-A slow request for the time makes a viewer overrate its lag. It asked six more times, and then not for 40 minutes. It now asks every 15 s for as long as it seems late.
+A slow request for the time makes a viewer overrate its lag. It asks six more times, and then not for 40 minutes.
+Asking every 15 s for as long as it seems late (7a153019) was taken out again. With it, one of the 20 seeds of TestViewersOnNarrowDownloadsNameTheirParents had `sent-away`, and without it none has.
+That may be chance, or the cost of more requests on lines that are already full. It was not traced. Taking the other picture's quick answer would need no request, and is untried.
 
 ## The title went away
 

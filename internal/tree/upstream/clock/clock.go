@@ -130,8 +130,7 @@ func (t *Setter) OnStamp(now unit.Instant, m *wire.Stamp) (set bool) {
 		return false
 	}
 	t.open, t.misses, t.due = slices.Delete(t.open, 0, i+1), 0, now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
-	// After a slow answer the clock may be that much ahead. A viewer that seems late by it goes on asking until it gets a quick one.
-	if now.Sub(asked) > time.Second && (t.refine < unit.Backoff(tuning.LastRetry) || t.Parent.Late(now)) {
+	if now.Sub(asked) > time.Second && t.refine < unit.Backoff(tuning.LastRetry) { // the clock may be that much ahead
 		t.due = now.Add(t.refine.Next(n.Rand, time.Second, tuning.LastRetry))
 	}
 	n.Conns.OriginID = signed.Origin
