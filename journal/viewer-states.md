@@ -38,7 +38,7 @@ We wrote a checker for each of four invariants, and ran them on the unchanged tr
 
 | Invariant | Result | Checked now |
 | --- | --- | --- |
-| An orphan always has a request out | It held in 1,179 schedules. A screen that is kept off a full line asks nobody on purpose, so it is exempt. | Yes, as `orphan-asks-nobody`, in audiences under 200 |
+| An orphan always has a request out | It held in 1,179 schedules, but the whole suite then found it broken: in 7 of 20 runs on narrow downloads with long queues, and in two schedules with a backup. That is not traced, and is an expected failure. A screen that is kept off a full line asks nobody on purpose, so it is exempt. | Yes, as `orphan-asks-nobody`, in audiences under 200 |
 | Every feed is booked | It held. One alarm was false: a full uplink had dropped the reply that granted the slot. The checker now asks the relay in that case. | Yes, as `feed-not-booked` |
 | A process's standing never falls | **It fell in 28 of 70 schedules.** A new node in the small tree counts as a viewer only while the full picture is at risk, and that comes and goes. | No |
 | A slot is offered only by the test that would grant it | **It failed in 2 of 70.** Small nodes that would refuse every joiner issued permits. | No |

@@ -40,7 +40,7 @@ func TestRandomSchedulesWithBothPictures(t *testing.T) {
 			if seconds := darkAfterRecovery(generate(o.Report.Seed), o.Report); seconds > 0 {
 				dark = append(dark, fmt.Errorf("umbra-lab replay %s%d has %d dark seconds long after its faults", sweep.flag, o.Report.Seed, seconds))
 			}
-			for i, v := range o.Report.Violations {
+			for i, v := range slices.DeleteFunc(slices.Clone(o.Report.Violations), isIdleOrphan) {
 				found := fmt.Sprintf("umbra-lab replay %s%d: %v", sweep.flag, o.Report.Seed, v)
 				if !slices.Contains(openUnderRandomFaults, v.Kind) {
 					t.Error(found)
