@@ -238,7 +238,8 @@ func TestARehearsalFromSixTelescopesToAVerifiedEdition(t *testing.T) {
 	if got := listed(t, query...); !slices.Equal(got, []string{"east/lights/2.fits", "east/lights/3.fits", "east/lights/4.fits"}) {
 		t.Errorf("around second contact it lists %q", got)
 	}
-	archiveText(t, slices.Concat([]string{"get", "--out", fetched}, query)...)
+	archiveCommand(t, 1, slices.Concat([]string{"get", "--out", t.TempDir()}, query)...) // the origin is off, and the archive was not closed
+	archiveText(t, slices.Concat([]string{"get", "--accept-doubt", "--out", fetched}, query)...)
 	if got := r.tool(fetched, "fitsheader", "-k", "DATE-OBS", "east/lights/3.fits"); !strings.Contains(got, contact.UTC().Format("2006-01-02T15:04:05.000")) {
 		t.Errorf("second contact was at %v, and astropy read %s", contact, got)
 	}
