@@ -34,3 +34,30 @@ but the tests cannot know that they have one, so the timed packages still take t
 
 A port that `lab/testport` had just tried was sometimes still in use. Another test had forked meanwhile, and a child holds its parent's sockets until it starts its program.
 With four goroutines starting programs, 10 of 10 runs of 300 ports met that. The trial now excludes forks, and 12 of 12 pass.
+
+## Running the tests that wait beside those that compute
+
+**Problem.** The whole run had grown to 36 minutes, and the aim was 18. The guess was that three quarters of it only waited for clocks.
+
+Each part now prints its time. This is one run of 7a153019 with an empty build cache, on 32 cores of which the host withheld 10 to 30%.
+
+| Part | Seconds | Core-seconds | Beside |
+| --- | --- | --- | --- |
+| Lint and unit tests, with all compiling | 430 | 5,900 | The simulator |
+| `e2e` | 950 | 4,300 | The simulator, and the next two |
+| `internal/archive` | 348 | 2,750 | |
+| `e2e/promises` | 365 | 2,350 | |
+| The simulator, at the lowest priority | 1,414 | 16,600 | All of the above |
+| All of those together | 1,414 | 32,000 | |
+
+**The guess was half wrong.** The timed packages do mostly wait, and none of their tests failed for want of processor time when they ran side by side.
+But the machine was then about 90% busy throughout. 32,000 core-seconds are 17 minutes on 32 whole cores, before the tests that need a quiet machine. No order of the same work reaches 18 minutes.
+
+| Option | What it would gain |
+| --- | --- |
+| The simulator at the lowest priority, and `e2e` beside the archive and the promises (chosen) | The stages before `quiet` take 24 minutes. In turn, the same parts would take at least 36, counting the simulator at 32 cores. |
+| Simulated time for the archive's tests | Not built. A sample of 90 took 5 core-seconds each, which simulated time would not shorten, and their waiting is now hidden behind `e2e`. |
+| A faster simulator, or fewer repeated schedules | Half of all the processor time. TestRandomSchedulesWithBothPictures and TestABriefEndStaysOutOfTheReplayAfterARollback were among the last to end. This is the next step. |
+| Running the tests of `e2e` that go one at a time beside the others | About five minutes of `e2e`, but only once the simulator is shorter |
+
+A run beside eight other people's tests, at a load of over 300, failed in over twenty tests of `e2e` and four of the archive. So the overlap has limits, and machines with under 32 cores still take turns.

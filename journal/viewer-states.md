@@ -51,3 +51,5 @@ Of the 1,423 schedules, 0 had `sent-away` and 1 had `relay-overbooked`. The beha
 One change gives the process a single level that only rises, issues permits by the test that grants them, drops "roused", and merges three more levels of the time in hand.
 The tree's own tests pass with it, and no standing fell in the 44 tests of the simulator that we had time for. It has no paired comparison, so it is not in the product.
 Its checker still finds refused permits in schedule 900176 with `--lines`, on seeds 2 and 4. Those that we traced had expired or had no time of issue, though their relay had just passed them on. We have not found out why.
+
+Commit c8a5d36a has a trial of the two missing invariants, with their checks and nine levels of the time in hand. It is in the history but not in the code, since it has no paired comparison, and still shows `offer-refused` in schedule 900176 with `--lines`.
