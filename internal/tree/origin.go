@@ -348,7 +348,7 @@ func (o *Origin) Children() []ChildStatus { return o.down.Children.Status() }
 
 // Status implements Node.
 func (o *Origin) Status(now unit.Instant) Status {
-	s := o.status()
+	s := o.status(now)
 	s.State, s.OriginNow, s.Played = playout.SourceIdle, now, o.signed
 	if tip := o.store.Tip(); tip != nil && tip.Marks&chunk.Ended != 0 {
 		s.State = playout.Ended

@@ -39,6 +39,7 @@ type Status struct {
 	Rate       unit.Rate // the stream's
 	Slots      int
 	SafeSlots  int           // the most that it takes, when room is short or viewers have lost their parent
+	Permits    int           // the free slots that it would offer to joiners now
 	Audience   int           // people watching the broadcast; zero if not known
 	Room       int           // how many more viewers the origin would admit, by its newest bulletin
 	Tight      bool          // the broadcast is short of room
@@ -110,11 +111,11 @@ func (s *OriginStatus) addPeople(now unit.Instant, full, small *census.Total) {
 }
 
 // status fills in what is common to all nodes.
-func (r *relay) status() Status {
+func (r *relay) status(now unit.Instant) Status {
 	n, self := &r.node, r.node.Conns.NAT.Self()
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
-		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.MostKept(),
+		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.MostKept(), Permits: r.down.Subtree.Permits(now),
 		Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open

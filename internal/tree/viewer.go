@@ -186,7 +186,7 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 
 // Status implements Node.
 func (v *Viewer) Status(now unit.Instant) Status {
-	s, p := v.status(), &v.player
+	s, p := v.status(now), &v.player
 	s.State, s.Lag = p.StateAt(now)
 	s.Place, s.EndUnsure = v.up.State(), p.EndUnsure(now)
 	s.OriginNow, s.Played, s.Audience = v.up.Clock().Now(now), p.Played, v.up.Watching()

@@ -163,6 +163,9 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	}
 }
 
+// Permits returns for how many slots the node would issue permits now.
+func (st *Subtree) Permits(now unit.Instant) int { return int(st.permitsFor(now, st.SelfOffer(now))) }
+
 // permitsFor returns how many of the free slots in the node's own offer are for joiners. Those of a late node
 // suit viewers who are as late. It offers joiners some too, because the whole tree may be this late.
 func (st *Subtree) permitsFor(now unit.Instant, self wire.Offer) uint16 {
