@@ -7,7 +7,8 @@ import "time"
 const (
 	// Under Dipping, a viewer that has lost time quickly tells the origin, which holds joiners back.
 	Dipping = 5 * time.Second
-	// Under Slipping, an orphan turns to the servers, and a parent keeps its spare upload for the child. Most repairs are over by then.
+	// Under Slipping, an orphan turns to the small picture and to the servers, a joiner whose stream is choked rests,
+	// and a parent keeps its spare upload for the child. Most repairs are over by then.
 	Slipping = 4300 * time.Millisecond
 	// Under Low, a viewer is in need, unless its own line is the cause.
 	Low = 3500 * time.Millisecond
@@ -22,12 +23,6 @@ const (
 
 	// Under ChokedRisk, a viewer whose stream is choked turns to the small picture. That seldom mends, and befalls few at a time.
 	ChokedRisk = 5500 * time.Millisecond
-	// Under CutOffRisk, so does one whose parent has failed.
-	CutOffRisk = 4500 * time.Millisecond
-	// Under ChokedRest, a joiner whose stream is choked rests. Until then the stream may just need less than its declared rate.
-	ChokedRest = 4 * time.Second
-	// Under NoPermits, a relay offers joiners nothing, because their first chunk would take seconds to come.
-	NoPermits = 2500 * time.Millisecond
 	// Under SkipAhead, a viewer in need takes a parent that lacks some of what it lacks. Until then, others may have that.
 	SkipAhead = time.Second
 	// Under NarrowRisk, a viewer that is fed over a narrow line turns to the small picture.

@@ -62,6 +62,12 @@ func (ps *permits) issuedAt(p wire.Permit) (unit.Instant, bool) {
 	return 0, false
 }
 
+// valid reports whether a permit is the relay's, unused and sure not to have expired.
+func (ps *permits) valid(now unit.Instant, p wire.Permit) bool {
+	issued, known := ps.issuedAt(p)
+	return known && now.Sub(issued) < tuning.PermitLife-permitGrain && !slices.ContainsFunc(ps.used, func(d dated) bool { return d.Permit == p })
+}
+
 // judgePermit holds that a joiner gets a slot only with a permit of this relay's, which is used once and only while it lasts.
 func (w *Watch) judgePermit(now unit.Instant, m *wire.Attach) {
 	ps := &w.issued

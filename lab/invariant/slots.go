@@ -33,6 +33,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 		delete(w.leases, lane)
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
+		w.judgeOffer(now, s, m, reply)
 	case w.leases[lane] == nil:
 		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, upload: s.Upload, trial: reply.Swap, joined: m.Intent == wire.Join})
 		w.tookOrphan = w.tookOrphan || m.Intent >= wire.Rescue || m.Intent == wire.Displaced && !reply.Swap
@@ -112,6 +113,14 @@ func (w *Watch) judgeRefusal(now unit.Instant, s *tree.Status, m *wire.Attach, r
 	w.refusedNeed = now
 	if free := s.SafeSlots - len(s.Children); reply.Answer == wire.Full && free > 1 && !w.quitting {
 		w.breach(NeedRefused, "it told %v, which is in need, that it was full, with %d of %d slots free", m.Self.ID, free, s.SafeSlots)
+	}
+}
+
+// judgeOffer holds that a relay offers a slot only if it would grant it: while it issues permits, it honours them.
+// A joiner that brings no room must also wait for late children and for viewers in need, which an offer cannot say.
+func (w *Watch) judgeOffer(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply) {
+	if m.Intent == wire.Join && m.Rank.Slots > 0 && reply.Answer != wire.Descendant && s.Permits > 0 && w.issued.valid(now, m.Permit) {
+		w.breach(OfferRefused, "it refused the permit of %v with answer %d, while it offered %d slots", m.Self.ID, reply.Answer, s.Permits)
 	}
 }
 

@@ -26,6 +26,9 @@ type asking struct {
 	steppedAt unit.Instant
 	until     unit.Instant // the node need not ask before this
 	open      []question   // for a place, with no answer yet
+
+	attach   *wire.Attach // a request for the stream that it has sent in this step
+	asViewer bool         // it has asked as one who has been watching
 }
 
 type question struct {
@@ -60,6 +63,7 @@ func (a *asking) said(now unit.Instant, p *wire.Packet) {
 		}
 	case *wire.Attach:
 		if m.Intent.Feeds() {
+			a.attach = m
 			a.excuse(now.Add(answeredLasts))
 		}
 	case *wire.Indoors: // its building finds it a parent
@@ -99,4 +103,21 @@ func (w *Watch) keptOffLine(now unit.Instant) bool {
 	}
 	indoors := full.asking.node.Status(now).Indoors
 	return indoors.Crowded || indoors.Screens > 1
+}
+
+// judgeStanding holds that a viewer's standing never falls. A node that has asked as a viewer does not ask as a joiner
+// again, and nor does the small picture's node of a process that has played the full one.
+func (w *Watch) judgeStanding(now unit.Instant, m *wire.Attach) {
+	switch a := &w.asking; {
+	case !m.Newcomer:
+		a.asViewer = true
+	case a.asViewer:
+		if a.asViewer = false; a.node.Status(now).Origin.Pair == nil { // an origin is a new viewer each time that it stands by
+			w.breach(StandingFell, "it asked as a joiner, after it had asked as a viewer")
+		}
+	case w.small && w.counterpart.asking.node != nil:
+		if full := w.counterpart.asking.node.Status(now); full.Counters.Chunks > 0 {
+			w.breach(StandingFell, "it asked for the small picture as a joiner, after it had played the full one")
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
@@ -63,6 +64,21 @@ func TestABrokenViewerIsFoundAndASoundOneIsNot(t *testing.T) {
 			}
 			r.send(1, &wire.Leave{Urgent: true})
 			r.send(1, nil)
+		}},
+		{"it refuses its own permit while it issues more", OfferRefused, func(r *relay, broken bool) {
+			r.status.Permits = choose(broken, 0, 2)
+			r.receive(1, &wire.Attach{Permit: permit.Single(r.batch, 0), Rank: wire.Rank{Slots: 1}})
+			r.send(1, &wire.Reply{Answer: wire.Stale})
+		}},
+		{"a viewer asks as a joiner again", StandingFell, func(r *relay, broken bool) {
+			r.send(100, &wire.Attach{Intent: wire.Rescue, Newcomer: !broken})
+			r.send(100, &wire.Attach{Intent: wire.Rescue, Newcomer: broken})
+		}},
+		{"a viewer of the full picture asks for the small one as a joiner", StandingFell, func(r *relay, broken bool) {
+			full := newRelay()
+			full.status.Counters.Chunks = choose(broken, 0, 1)
+			r.watch.Pair(&full.watch)
+			r.send(100, &wire.Attach{Newcomer: true})
 		}},
 	} {
 		t.Run(story.name, func(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 	WrongOrder    = "wrong-child-gives-way"
 	Unbooked      = "feed-not-booked"
 	OrphanIdle    = "orphan-asks-nobody"
+	OfferRefused  = "offer-refused"
+	StandingFell  = "standing-fell"
 )
 
 // Breach is one broken rule.
@@ -169,6 +171,10 @@ func (w *Watch) Step(now unit.Instant, node Node) []Breach {
 	}
 	w.asked, w.reporter = nil, nil
 	w.judgeAsking(now, node)
+	if m := w.asking.attach; m != nil {
+		w.asking.attach = nil
+		w.judgeStanding(now, m)
+	}
 	w.judgeFeeds(now, node)
 	return w.breaches
 }

@@ -166,16 +166,19 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 // Permits returns for how many slots the node would issue permits now.
 func (st *Subtree) Permits(now unit.Instant) int { return int(st.permitsFor(now, st.SelfOffer(now))) }
 
+// joining stands for any joiner's request, so that a slot is offered by the test that would grant it.
+var joining = &wire.Attach{Intent: wire.Join}
+
 // permitsFor returns how many of the free slots in the node's own offer are for joiners. Those of a late node
 // suit viewers who are as late. It offers joiners some too, because the whole tree may be this late.
 func (st *Subtree) permitsFor(now unit.Instant, self wire.Offer) uint16 {
 	switch {
-	case !st.source.Behind(now):
-		return self.Free
-	case st.source.InHand(now) < tuning.NoPermits:
+	case self.Free == 0 || !st.source.CanServe(now, joining):
 		return 0
+	case st.source.Behind(now):
+		return self.Free - min(self.Free, tuning.KeptForLate)
 	}
-	return self.Free - min(self.Free, tuning.KeptForLate)
+	return self.Free
 }
 
 // Promote starts the moves that would improve the subtree. If self is not nil, the node would itself climb, with that rank.

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -44,7 +45,7 @@ func (u *Upstream) newsPause(now unit.Instant) time.Duration {
 		return tuning.OrphanRetry
 	case u.node.Small() || u.parent.Link != nil || small != nil && small.parent.Flowing(now):
 		return 0
-	case !u.state.Rests() && !u.indoors.StayIn && !u.waitlisted(now):
+	case !u.state.Is(state.Resting) && !u.indoors.StayIn && !u.waitlisted(now):
 		return 0
 	case u.player.State() == playout.Ended:
 		return tuning.EndedRetry

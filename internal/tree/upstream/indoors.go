@@ -8,6 +8,7 @@ import (
 	"umbra/internal/tree/building"
 	"umbra/internal/tree/upstream/line"
 	"umbra/internal/tree/upstream/parent"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -34,7 +35,7 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 		Healthy:  l != nil && u.parent.Trouble == parent.Healthy && now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter && u.player.InHand(now) > tuning.Spent,
 		Strained: u.line.Shortfall.Choked > 0 || u.line.Shortfall.Full(), Late: u.parent.Late(now), Fitted: u.line.Shortfall.Carried > 2*tuning.LevelFor,
 		Choked: u.line.Shortfall.Choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged,
-		SlowLine: u.line.Shortfall.Proven() || u.state.Rests() && !u.rest.Forgone, HasSmall: u.HearsOfSmall(),
+		SlowLine: u.line.Shortfall.Proven() || u.state.Is(state.Resting) && !u.rest.Forgone, HasSmall: u.HearsOfSmall(),
 	}
 	// The last verdict on the line stands until more comes, but a parent that has nothing to send fills no line.
 	if l != nil && !u.parent.Ahead(0) && now.Sub(u.line.Shortfall.ArrivedAt) > tuning.DownlinkInterval {
@@ -53,7 +54,9 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 }
 
 // declines reports whether the viewer wants the stream from nobody. A line that was too slow is no reason to refuse a neighbour.
-func (u *Upstream) declines() bool { return u.rest.Forgone || u.state.Rests() && u.parent.Neighbour }
+func (u *Upstream) declines() bool {
+	return u.rest.Forgone || u.state.Is(state.Resting) && u.parent.Neighbour
+}
 
 func (u *Upstream) followGuide(now unit.Instant) {
 	in, l := &u.indoors, u.parent.Link

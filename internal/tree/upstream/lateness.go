@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -28,7 +29,7 @@ func (u *Upstream) tellLate(now unit.Instant) {
 	inHand := u.player.InHand(now)
 	l.used, l.seenAt = min(playout.MostInHand-inHand, l.used+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
 	switch {
-	case inHand < tuning.Spent && u.state.Searches() && !u.state.Rests():
+	case inHand < tuning.Spent && u.state.Searches() && !u.state.Is(state.Resting):
 		l.since = now // TellLateFor does not run while the viewer is losing seconds for want of a parent
 	case inHand > max(min(tuning.Dipping, playout.MostInHand-l.used-tuning.FallingBy), tuning.Spent):
 		l.since = 0

@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -48,18 +49,18 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 	fed := now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter
 	expected := playout.MostInHand - u.outlook.expected(now, u.player.Lateness(now), fed)
 	switch {
-	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.state.Rests():
+	case !u.player.Admitted() || u.player.Clock.Now(now) == 0 && !u.state.Is(state.Resting):
 		return false
-	case u.state.Rests() || u.state.Pressed() && u.state.Intent() == wire.Need:
+	case u.state.Is(state.Resting) || u.state.Pressed() && u.state.Intent() == wire.Need:
 		return true
 	case u.line.Shortfall.Suspect():
 		return inHand < tuning.ChokedRisk
 	case u.parent.Link == nil || u.finder.CutOff():
-		return inHand < tuning.CutOffRisk
+		return inHand < tuning.Slipping
 	case fed && u.FillsNarrowLine(now): // the small picture would take the little that the line has to catch up with
 		return inHand < tuning.NarrowRisk
 	case fed:
-		return inHand < tuning.CutOffRisk && expected < tuning.Spent
+		return inHand < tuning.Slipping && expected < tuning.Spent
 	case u.streamGoesOn(now):
 		return inHand < tuning.EnoughToJoin
 	}

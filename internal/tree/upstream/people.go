@@ -6,6 +6,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/census"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -27,7 +28,7 @@ func (u *Upstream) countsInSmall(now unit.Instant) bool {
 	case !u.player.Admitted():
 		return u.player.State() != playout.Ended || showing(small.player.State())
 	}
-	return small.player.Admitted() && (!showing(u.player.State()) || u.state.Rests())
+	return small.player.Admitted() && (!showing(u.player.State()) || u.state.Is(state.Resting))
 }
 
 // Stuck implements count.Viewer.

@@ -121,6 +121,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 // Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
 func (u *Upstream) Round(now unit.Instant) {
 	n := u.node
+	u.standing.Rise()
 	u.sharing.Round(now)
 	u.rest.Round(now)
 	n.Narrow = u.line.Downlink.Narrow(n.Rate, u.down.FastestTimed())

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/upstream/line"
 	"umbra/internal/tree/upstream/parent"
+	"umbra/internal/tree/upstream/state"
 	"umbra/internal/tuning"
 )
 
@@ -48,7 +49,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ""
 	case u.indoors.StayIn && u.parent.Link == nil && (shown == playout.Queued || shown == playout.Behind && u.indoors.Barred):
 		return u.indoors.waitCause()
-	case (u.state.Rests() || u.blamesLine(now) && u.parent.Trouble != parent.Silent) && (shown == playout.Queued || shown == playout.Behind):
+	case (u.state.Is(state.Resting) || u.blamesLine(now) && u.parent.Trouble != parent.Silent) && (shown == playout.Queued || shown == playout.Behind):
 		return ForDownload
 	case shown == playout.Behind && (u.parent.Link == nil || u.state.Pressed()) && u.node.Bulletins.Newest.Room == 0 && u.asker.Unanswered(now) < tuning.OrphanRetry:
 		return ForRoom // its questions are answered, and there is no place
@@ -73,7 +74,7 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	if u.Notes == nil {
 		return unit.Never
 	}
-	return u.Notes.Advance(now, u.parent.Link == nil && !u.listed(now) && !u.node.Bulletins.Newest.Ended && (u.state.TurnedAway() || u.state.Rests() || u.indoors.StayIn && u.player.State() == playout.Queued || u.player.State() == playout.Behind))
+	return u.Notes.Advance(now, u.parent.Link == nil && !u.listed(now) && !u.node.Bulletins.Newest.Ended && (u.state.TurnedAway() || u.state.Is(state.Resting) || u.indoors.StayIn && u.player.State() == playout.Queued || u.player.State() == playout.Behind))
 }
 
 // Backdate says how long the user had waited before the node started.

@@ -80,8 +80,6 @@ func (r *Rest) Round(now unit.Instant) {
 		if now >= r.ends() && !r.awaitsSmall(now) {
 			r.end(now)
 		}
-	case r.State.Rests():
-		r.State.ForgetRest()
 	case r.Node.Small(): // there is no smaller picture to turn to, and the slot costs little
 	case r.Parent.Link != nil && r.due(now) || r.HasSmall && r.dueForSmall(now):
 		r.begin(now)
@@ -110,7 +108,6 @@ func (r *Rest) end(now unit.Instant) {
 	} else {
 		r.Finder.Join(now)
 	}
-	r.State.ForgetRest()
 }
 
 // ends returns when the present rest does.
@@ -130,7 +127,7 @@ func (r *Rest) awaitsSmall(now unit.Instant) bool {
 	if small == nil || r.Width == line.MayBeWide && !small.Line.Shortfall.Strained() { // that is late for some reason further up
 		return false
 	}
-	return small.Parent.Link != nil && small.Player.InHand(now) < tuning.CutOffRisk && now.Sub(r.began) < recoveredAfter
+	return small.Parent.Link != nil && small.Player.InHand(now) < tuning.Slipping && now.Sub(r.began) < recoveredAfter
 }
 
 // length returns how long the next rest lasts.
@@ -157,7 +154,7 @@ func (r *Rest) due(now unit.Instant) bool {
 	case short.TooSlow:
 		return short.Suspect()
 	}
-	return short.Choked >= line.ChokedFor && player.InHand(now) < tuning.ChokedRest
+	return short.Choked >= line.ChokedFor && player.InHand(now) < tuning.Slipping
 }
 
 // dueForSmall is due for a viewer that can play the small picture. A mistake costs it little, and each second in which the full one fills its line may be dark.
@@ -178,7 +175,7 @@ func (r *Rest) dueForSmall(now unit.Instant) bool {
 // That needs no second sender and no sample of the small picture, and a viewer on a full line may get neither.
 func (r *Rest) starvesSmall(now unit.Instant) bool {
 	small := r.small()
-	if small == nil || r.Parent.Link == nil || r.Line.Shortfall.Choked < line.ChokedFor || r.Player.InHand(now) >= tuning.ChokedRest {
+	if small == nil || r.Parent.Link == nil || r.Line.Shortfall.Choked < line.ChokedFor || r.Player.InHand(now) >= tuning.Slipping {
 		return false
 	}
 	if small.Parent.Link == nil { // the line may be too full for its requests

@@ -26,6 +26,16 @@ type Config struct {
 	Neighbours interface{ Len() int }
 }
 
+// level is the best picture that a process has watched, or has fed to a screen in its building. It never falls.
+// Whoever has watched the full picture is no joiner in either tree. Whoever has watched only the small one still queues for the full one.
+type level uint8
+
+const (
+	watchesNothing level = iota
+	watchesSmall
+	watchesFull
+)
+
 // Standing is a viewer's claim to a place.
 type Standing struct {
 	Born   unit.Instant // when its user began to wait
@@ -35,6 +45,7 @@ type Standing struct {
 	Counterpart *Standing // the other picture's, or nil
 
 	c            Config
+	level        level        // of the process; only the full picture's node has it
 	trustedSince unit.Instant // when it started playing, or last failed its children
 	// After a failed trial the node says that it brings no room, until doubtedUntil or until its reach changes.
 	doubtedUntil unit.Instant
@@ -53,8 +64,34 @@ func (s *Standing) Newcomer() bool {
 	return shown == playout.Joining || shown == playout.Queued
 }
 
-// Joiner reports whether the node must wait behind those who are watching. A viewer that has played either picture is one of those in both trees.
-func (s *Standing) Joiner() bool { return s.Newcomer() && !s.SpeaksForViewers() }
+// Joiner reports whether the node must wait behind those who are watching its picture. Once it need not, it never must again.
+func (s *Standing) Joiner() bool {
+	s.Rise()
+	s.full().Rise()
+	return s.full().level < s.levelOfPicture()
+}
+
+// Rise raises the process's level to what this node has earned.
+func (s *Standing) Rise() {
+	waitsInPlace := !s.Newcomer() && s.c.Parent.Link != nil && !s.c.Node.Position.OnTrial // for the source to start
+	if full := s.full(); s.c.Player.Admitted() || waitsInPlace || s.SpeaksForViewers() {
+		full.level = max(full.level, s.levelOfPicture())
+	}
+}
+
+func (s *Standing) full() *Standing {
+	if s.c.Node.Small() {
+		return s.Counterpart
+	}
+	return s
+}
+
+func (s *Standing) levelOfPicture() level {
+	if s.c.Node.Small() {
+		return watchesSmall
+	}
+	return watchesFull
+}
 
 // SpeaksForViewers reports whether somebody who has been watching depends on the node, whatever it has played itself:
 // the same viewer in the other picture, or a screen that it has been feeding indoors.

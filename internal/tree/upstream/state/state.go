@@ -36,7 +36,6 @@ type Machine struct {
 	pressedAt unit.Instant // when the parent last said that the viewer must go; zero if that does not stand
 
 	turnedAway bool // the last verdict on a question for a place was "queued"
-	roused     bool // a search has ended a rest since the last round
 }
 
 // State returns the present state.
@@ -69,9 +68,6 @@ func (m *Machine) PressedAt() unit.Instant { return m.pressedAt }
 // TurnedAway reports whether the viewer is queued, or was and has been offered no place in an answer since.
 func (m *Machine) TurnedAway() bool { return m.turnedAway }
 
-// Rests reports whether the viewer is resting, or was at the last round.
-func (m *Machine) Rests() bool { return m.state == Resting || m.roused }
-
 // BecomeJoining starts a search that needs a permit. A viewer that was turned away goes straight back to the queue.
 func (m *Machine) BecomeJoining(now unit.Instant) {
 	if m.search(now, Joining, wire.Join); m.turnedAway {
@@ -103,7 +99,6 @@ func (m *Machine) BecomeOrphaned(now unit.Instant) { m.search(now, Orphaned, wir
 func (m *Machine) BecomeInNeed() { m.state, m.intent = Orphaned, wire.Need }
 
 func (m *Machine) search(now unit.Instant, s State, intent wire.Intent) {
-	m.roused = m.Rests()
 	m.state, m.intent, m.began = s, intent, now
 }
 
@@ -115,10 +110,7 @@ func (m *Machine) BecomePlaced(onTrial bool) {
 }
 
 // BecomeResting ends whatever the viewer was doing. Only a search ends a rest.
-func (m *Machine) BecomeResting() { m.state, m.roused = Resting, false }
-
-// ForgetRest runs in the round in which a rest has ended.
-func (m *Machine) ForgetRest() { m.roused = false }
+func (m *Machine) BecomeResting() { m.state = Resting }
 
 // Press notes that the parent has told the viewer to go.
 func (m *Machine) Press(now unit.Instant) { m.pressedAt = now }
