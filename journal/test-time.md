@@ -49,13 +49,14 @@ Each part now prints its time. This is one run of 7a153019 with an empty build c
 | `e2e/promises` | 365 | 2,350 | |
 | The simulator, at the lowest priority | 1,414 | 16,600 | All of the above |
 | All of those together | 1,414 | 32,000 | |
+| The stage `quiet`, of which `cmd/umbra-lab` is 245 s and the large shows 173 s | 602 | 2,800 | Nothing, though other commands ran for part of it |
 
 **The guess was half wrong.** The timed packages do mostly wait, and none of their tests failed for want of processor time when they ran side by side.
 But the machine was then about 90% busy throughout. 32,000 core-seconds are 17 minutes on 32 whole cores, before the tests that need a quiet machine. No order of the same work reaches 18 minutes.
 
 | Option | What it would gain |
 | --- | --- |
-| The simulator at the lowest priority, and `e2e` beside the archive and the promises (chosen) | The stages before `quiet` take 24 minutes. In turn, the same parts would take at least 36, counting the simulator at 32 cores. |
+| The simulator at the lowest priority, and `e2e` beside the archive and the promises (chosen) | The whole run took 34 minutes, and the stages before `quiet` 24. In turn, the same parts would take at least 36, counting the simulator at 32 cores. |
 | Simulated time for the archive's tests | Not built. A sample of 90 took 5 core-seconds each, which simulated time would not shorten, and their waiting is now hidden behind `e2e`. |
 | A faster simulator, or fewer repeated schedules | Half of all the processor time. TestRandomSchedulesWithBothPictures and TestABriefEndStaysOutOfTheReplayAfterARollback were among the last to end. This is the next step. |
 | Running the tests of `e2e` that go one at a time beside the others | About five minutes of `e2e`, but only once the simulator is shorter |
