@@ -79,3 +79,48 @@ func TestGetCannotSayThatAFolderIsWholeByAnOriginThatHasMissedTheOthersWork(t *t
 	})
 	o.refused("may have more or newer items", "get", first.Link, "east", "--out", t.TempDir())
 }
+
+func TestGetDoubtsAnOriginThatKnewNoKeeperBeforeItsComputerRestartedUntilItIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	origin.stop()
+	origin = origin.rebooted().startAgain().keepSecrets()
+	startKeepers(t, origin, 3)
+	feed(t, origin, 'a')
+	waitArchived(t, origin, 1)
+	o := &observatory{t: t, origin: origin}
+	o.refused("umbra archive vouch", "get", origin.Link, "--telescope", "stream", "--out", t.TempDir())
+	o.atOrigin("vouch")
+	archiveCommand(t, 0, "get", origin.Link, "--telescope", "stream", "--out", t.TempDir())
+}
+
+// The later file is on three keepers that are off. The fourth was off when it was added, so it knows no more than the snapshot.
+func TestGetCannotSayThatAFolderIsWholeByASnapshotThatHearsTooFewOfItsKeepers(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t))
+	o := &observatory{t: t, origin: first, files: map[string][]byte{}}
+	keepers := startKeepers(t, first, 3)
+	o.add("east", map[string][]byte{"early.fits": []byte("early")})
+	keepers = append(keepers, startKeeper(t, first.Link))
+	eventually(t, "four keepers", func() bool { return first.originArchive().Keepers == 4 })
+	first = first.restart()
+	archiveCommand(t, 0, "get", first.Link, "east", "--out", t.TempDir()) // a plain restart leaves no doubt
+	first.stop()
+	first = first.rebooted().startAgain()
+	archiveCommand(t, 0, "get", first.Link, "east", "--out", t.TempDir()) // nor does one of its computer, which the keepers answer for
+	keepers[0].stop()
+	first.stop()
+	folder := t.TempDir()
+	must(t, os.CopyFS(folder, os.DirFS(first.data)))
+	o.origin = first.startAgain("--data", folder)
+	o.origin.data = folder
+	o.add("east", map[string][]byte{"late.fits": []byte("late")})
+	for _, n := range append(keepers[1:], o.origin) {
+		n.kill()
+	}
+	first = first.rebooted().startAgain()
+	keepers[0].startAgain()
+	eventually(t, "the early file to be listed", func() bool { return umbra(t, "archive", "ls", first.Link).Run() == nil })
+	o.refused("may have more or newer items", "get", first.Link, "east", "--out", t.TempDir())
+	archiveCommand(t, 0, "get", first.Link, "east", "--out", t.TempDir(), "--accept-doubt")
+}

@@ -14,6 +14,7 @@ import (
 )
 
 type archiveLine struct {
+	Stored                   int64
 	Event, Item, Link, Error string
 	Seq                      uint64
 	Copies, Written, Gaps    int

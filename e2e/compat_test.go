@@ -373,7 +373,7 @@ func (r release) stationsWork(link string) {
 	}
 
 	frame := filepath.Join(dir, "new.fits")
-	must(t, os.WriteFile(frame, []byte("added today"), 0o644))
+	must(t, os.WriteFile(frame, bytes.Repeat([]byte("added today"), 1000), 0o644))
 	must(t, os.Chtimes(frame, time.Time{}, time.Now().Add(-time.Hour)))
 	archiveCommand(t, 0, "add", "--station", r.path("east.station"), frame)
 	archiveCommand(t, 1, "add", "--station", r.path("west.station"), frame) // it was revoked
@@ -381,6 +381,16 @@ func (r release) stationsWork(link string) {
 	// The receipt now has lines of both builds.
 	if got := r.items("ls", r.path("east.station.receipt")); len(got) != 6+1 {
 		t.Errorf("the receipt lists %v", got)
+	}
+	archiveCommand(t, 0, "get", r.path("east.station.receipt"), "--out", t.TempDir())
+
+	// The release stored this as it is. It would shrink, but it is not stored a second time.
+	again := filepath.Join(t.TempDir(), "frames")
+	must(t, os.Mkdir(again, 0o700))
+	must(t, os.Rename(filepath.Join(dir, "east/frames/2M.ser"), filepath.Join(again, "2M.ser")))
+	said := archiveCommand(t, 0, "add", "--station", r.path("east.station"), "--receipt", filepath.Join(dir, "another"), again)
+	if done := said[len(said)-1]; done.Stored < 2<<20 {
+		t.Errorf("it was stored again, in %d bytes", done.Stored)
 	}
 }
 

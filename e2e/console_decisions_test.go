@@ -45,15 +45,7 @@ func feedTelescopes(origin *node) {
 	for _, scope := range origin.Telescopes {
 		args := "-nostdin -loglevel error -re -f lavfi -i color=red:s=160x90:r=10 -c:v libx264 -threads 1 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 10 -f flv "
 		start(origin.t, exec.Command(need(origin.t, "ffmpeg"), strings.Fields(args+scope.RTMPURL)...))
-		eventually(origin.t, scope.Name+" to send", func() bool {
-			type input struct {
-				Name    string
-				Sending bool
-			}
-			var s struct{ Telescopes []input }
-			origin.getJSON("/status", &s)
-			return slices.Contains(s.Telescopes, input{scope.Name, true})
-		})
+		origin.waitSending(scope.Name)
 	}
 }
 

@@ -17,6 +17,7 @@ type controlCall struct{ name, body string }
 // directing has each control that directs the show, after a call that decides the same thing otherwise. Each may rest on those before it.
 var directing = []struct{ newer, stale controlCall }{
 	{controlCall{"programme", `{"title":"New"}`}, controlCall{"programme", `{"title":"Old"}`}},
+	{controlCall{"expect", `{"viewers":9000}`}, controlCall{"expect", `{"viewers":4000}`}},
 	{controlCall{"announce", `{"text":"ON","seconds":3600}`}, controlCall{"announce", `{"text":"OFF"}`}},
 	{controlCall{"rate", `{"rate":"3Mbps"}`}, controlCall{"rate", `{"rate":"4Mbps"}`}},
 	{controlCall{"cut", `{"name":"west"}`}, controlCall{"cut", `{"name":"east"}`}},
@@ -24,6 +25,7 @@ var directing = []struct{ newer, stale controlCall }{
 	{controlCall{"remove-telescope", `{"name":"ship"}`}, controlCall{"add-telescope", `{"name":"ship"}`}},
 	{controlCall{"mark", `{"name":"Beads","time":"2027-08-02 10:05"}`}, controlCall{"unmark", `{"name":"Beads"}`}},
 	{controlCall{"unmark", `{"name":"Beads"}`}, controlCall{"mark", `{"name":"Beads","time":"2027-08-02 10:00"}`}},
+	{controlCall{"phones", `{"relay":false}`}, controlCall{"phones", `{"relay":true}`}},
 	{controlCall{"end", ""}, controlCall{"reopen", ""}},
 	{controlCall{"reopen", ""}, controlCall{"end", ""}},
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"os"
@@ -46,13 +47,27 @@ func chunkRecord(size int) string {
 const floodChunks = 40
 
 // postFlood sends chunks that are too large for viewers, all at once. The archive takes only the first few.
+// The second comes at a camera's pace. Otherwise the origin would take them for the backlog of the pause before, however long that was.
 func postFlood(t *testing.T, origin *node) {
-	postBody(t, origin, "/source", strings.Repeat(chunkRecord(800_000), floodChunks))
+	record := chunkRecord(800_000)
+	body, source := io.Pipe()
+	go func() {
+		io.WriteString(source, record)
+		time.Sleep(1200 * time.Millisecond)
+		io.WriteString(source, strings.Repeat(record, floodChunks-1))
+		source.Close()
+	}()
+	postFrom(t, origin, "/source", body)
 }
 
 func postBody(t *testing.T, origin *node, path, body string) {
 	t.Helper()
-	request, err := http.NewRequest(http.MethodPost, origin.HTTP+path, strings.NewReader(body))
+	postFrom(t, origin, path, strings.NewReader(body))
+}
+
+func postFrom(t *testing.T, origin *node, path string, body io.Reader) {
+	t.Helper()
+	request, err := http.NewRequest(http.MethodPost, origin.HTTP+path, body)
 	must(t, err)
 	request.Header.Set("Authorization", "Bearer "+origin.Token)
 	response, err := http.DefaultClient.Do(request)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"io"
 	"net/http"
 	"os"
@@ -98,7 +99,7 @@ func TestDamagedSettingsAndKeyLeaveAWayOn(t *testing.T) {
 	startKeeper(t, origin.Link)
 	startKeeper(t, origin.Link)
 	frame := filepath.Join(t.TempDir(), "frame.fits")
-	must(t, os.WriteFile(frame, make([]byte, 3e6), 0o600))
+	must(t, os.WriteFile(frame, incompressible(3e6), 0o600))
 	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", frame)
 	holdsTheFrame := func() bool { k := keeper.keeping().Keeper; return k.Reachable && k.Shelves == 1 && k.Quota > 3e6 }
 
@@ -245,4 +246,11 @@ func TestAnOriginWithADamagedKeyOrSecretsNamesTheRemedyAndChangesNothing(t *test
 			t.Errorf("after the remedy for %s it has another link or stream key", name)
 		}
 	}
+}
+
+// incompressible is for a file that must keep its size on the keepers and on the line.
+func incompressible(size int) []byte {
+	content := make([]byte, size)
+	rand.Read(content)
+	return content
 }

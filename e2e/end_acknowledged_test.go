@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"net/http"
 	"strings"
 	"testing"
@@ -45,6 +46,13 @@ func TestAViewerThatHearsNobodyDoubtsTheEnd(t *testing.T) {
 	origin.kill()
 	eventually(t, "the viewer to doubt the end", viewer.doubtsEnd)
 	openPage(t, viewer.HTTP).waitText("curtain-detail", "not sure")
+
+	played, err := http.Get(viewer.HTTP + "/played")
+	must(t, err)
+	defer played.Body.Close()
+	if first, err := bufio.NewReader(played.Body).ReadString('\n'); err != nil || !strings.Contains(first, `"end_unsure":true`) {
+		t.Errorf("/played begins with %q (%v)", first, err)
+	}
 }
 
 func (n *node) doubtsEnd() bool {

@@ -1,12 +1,35 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/hex"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"umbra/internal/stream/chunk"
 )
+
+// awaitOnDisk waits until the node has saved these keepers in its roster.
+func (n *node) awaitOnDisk(keepers []*node) {
+	n.t.Helper()
+	for _, keeper := range keepers {
+		eventually(n.t, "a keeper to be in the saved roster", func() bool {
+			var s struct {
+				Archive struct {
+					Keeper struct {
+						Key string `json:"public_key"`
+					}
+				}
+			}
+			keeper.getJSON("/status", &s)
+			key, _ := hex.DecodeString(s.Archive.Keeper.Key)
+			roster, _ := os.ReadFile(filepath.Join(n.data, "archive", "roster"))
+			return len(key) > 0 && bytes.Contains(roster, key)
+		})
+	}
+}
 
 // awaitRunAbove waits until the archive lists the given number of chunks with a higher epoch, and returns the last one's.
 func (n *node) awaitRunAbove(epoch uint32, chunks int) uint32 {
@@ -25,7 +48,7 @@ func (n *node) awaitRunAbove(epoch uint32, chunks int) uint32 {
 func TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks(t *testing.T) {
 	t.Parallel()
 	first, backup := startPair(t)
-	startKeepers(t, first, 3)
+	first.awaitOnDisk(startKeepers(t, first, 3)) // or it would rightly doubt that disk after its restart
 	backup.waitActing(false)
 	first.kill()
 	backup.waitActing(true)

@@ -2,7 +2,7 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -36,8 +36,7 @@ func inBothFamilies(t *testing.T, keepersListen string) (origin *node, keepers [
 	for range 3 {
 		keepers = append(keepers, startKeeper(t, origin.Link, "--listen", keepersListen))
 	}
-	frame, content := filepath.Join(t.TempDir(), "frame"), make([]byte, 600_000)
-	rand.Read(content)
+	frame, content := filepath.Join(t.TempDir(), "frame"), incompressible(600_000)
 	writeOld(t, frame, content)
 	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", frame)
 	return origin, keepers, func(link, listen string) error {
@@ -121,7 +120,7 @@ func TestAStationWithOnlyIPv6AddsToKeepersWithBothFamilies(t *testing.T) {
 	archiveCommand(t, 0, "verify", origin.Link, "east/frame", "--listen", anyIPv6Port)
 	station, frame := filepath.Join(t.TempDir(), "station"), filepath.Join(t.TempDir(), "frame")
 	must(t, umbra(t, "archive", "authorise", origin.Link, "--data", origin.data, "--telescope", "west", "--out", station).Run())
-	writeOld(t, frame, make([]byte, 600_000))
+	writeOld(t, frame, incompressible(600_000))
 	archiveCommand(t, 0, "add", "--station", station, "--listen", anyIPv6Port, frame)
 	archiveCommand(t, 0, "verify", origin.Link, "west/frame")
 }
@@ -152,9 +151,8 @@ func TestAStationAddsToKeepersOfAnotherAddressFamily(t *testing.T) {
 func TestAKeeperWithBothAddressFamiliesPassesAFileOn(t *testing.T) {
 	t.Parallel()
 	origin, _, _ := inBothFamilies(t, anyIPv6Port)
-	const fileBytes = 3_000_000 // more than the bridge has room for
-	frame := filepath.Join(t.TempDir(), "zeros")
-	writeOld(t, frame, make([]byte, fileBytes))
+	frame, content := filepath.Join(t.TempDir(), "large"), incompressible(3_000_000) // more than the bridge has room for
+	writeOld(t, frame, content)
 	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", frame)
 	bridge := startKeeper(t, origin.Link, "--listen", ":0", "--keep", "2MB")
 	eventually(t, "the bridge to know the holders", func() bool { return bridge.keeping().Keepers >= 3 })
@@ -163,10 +161,10 @@ func TestAKeeperWithBothAddressFamiliesPassesAFileOn(t *testing.T) {
 	_, port, _ := net.SplitHostPort(bridge.Listen)
 	link.Keepers = []invite.Address{invite.AddressOf(netip.MustParseAddrPort("127.0.0.1:" + port))}
 	origin.kill()
-	response, err := http.Get(startViewer(t, link.String()).HTTP + "/archive/file/" + zerosHash(fileBytes) + "/east/zeros")
+	response, err := http.Get(fmt.Sprintf("%s/archive/file/%x/east/large", startViewer(t, link.String()).HTTP, sha256.Sum256(content)))
 	must(t, err)
 	defer response.Body.Close()
-	if got, _ := io.ReadAll(response.Body); !bytes.Equal(got, make([]byte, fileBytes)) {
+	if got, _ := io.ReadAll(response.Body); !bytes.Equal(got, content) {
 		t.Errorf("the answer is %d %.150q", response.StatusCode, got)
 	}
 }

@@ -13,6 +13,7 @@ const behindRouter, routersPort = "127.0.0.4", "7400"
 var (
 	byAddress = router{"ipv4_addr . inet_service", "ip daddr . udp sport", "ip saddr . udp dport"}
 	byPort    = router{"ipv4_addr . inet_service . inet_service", "ip daddr . udp sport . udp dport", "ip saddr . udp dport . udp sport"}
+	allPorts  = router{"ipv4_addr", "ip daddr", "ip saddr"}
 	fullCone  = router{"inet_service", "udp sport", "udp dport"}
 )
 
@@ -74,6 +75,27 @@ func TestAKeeperWhoseRouterFiltersByAddressCountsOnlyOnceAStrangerHasReachedIt(t
 	add := start(t, umbra(t, "archive", "add", "--json", "--station", station, "--listen", "127.0.0.5:0", frame))
 	eventually(t, "a new station to prove the port, and add its file", func() bool { return strings.Contains(add.stdout.String(), `"archived"`) })
 	eventually(t, "the warning to go", func() bool { return !third.warns("keeper-filtered") })
+}
+
+// Such a firewall passes every test that the keeper can make by itself.
+func TestAStationFindsOutAFirewallThatOpensAllPortsToAnAddress(t *testing.T) {
+	if !inOwnNetworkWithNAT(t) {
+		return
+	}
+	allPorts.install(t)
+	origin, third, _ := withKeeperBehindRouter(t)
+	station, frame := filepath.Join(t.TempDir(), "station"), filepath.Join(t.TempDir(), "frame")
+	must(t, umbra(t, "archive", "authorise", origin.Link, "--data", origin.data, "--telescope", "west", "--out", station).Run())
+	writeOld(t, frame, []byte("corona"))
+	eventually(t, "the third keeper to pass for open", func() bool { return takersAt(origin).Hosts == 3 })
+	add := start(t, umbra(t, "archive", "add", "--json", "--station", station, "--listen", "127.0.0.6:0", frame))
+	archived := func() bool { return strings.Contains(add.stdout.String(), `"archived"`) }
+	eventually(t, "the keeper's warning", func() bool { return archived() || third.warns("keeper-filtered") })
+	if archived() {
+		t.Fatal("the file is called archived, though strangers can reach only two hosts")
+	}
+	startKeeper(t, origin.Link, "--listen", "127.0.0.5:0")
+	eventually(t, "the file to be archived on a fourth", archived)
 }
 
 func TestAKeeperWhoseNewRouterFiltersByAddressServesAndIsNoneOfTheCopies(t *testing.T) {

@@ -86,8 +86,8 @@ func TestDemoFromAReleaseOfAClone(t *testing.T) {
 
 func checkDemo(t *testing.T, demo *node) {
 	var ready struct {
-		Site, Console string
-		Keepers       []string
+		Site, Replay, Console string
+		Keepers               []string
 	}
 	must(t, json.NewDecoder(strings.NewReader(demo.stdout.String())).Decode(&ready))
 
@@ -100,7 +100,10 @@ func checkDemo(t *testing.T, demo *node) {
 	tab := openPage(t, ready.Site)
 	tab.waitText("state", "Live")
 	tab.look("demo-site")
-	tab.visit(ready.Site + "/?replay")
+	tab.waitText("chapters", "Third contact")
+	tab.click("#chapters a")
+	tab.waitPlaysOn("Not live")
+	tab.visit(ready.Replay)
 	tab.waitText("clock", "Shown live at")
 
 	console := openPage(t, ready.Console)

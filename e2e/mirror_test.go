@@ -342,7 +342,8 @@ func TestAReceiptFromGetListsWhatWasFetched(t *testing.T) {
 
 func TestPublishRefusesAFileWhoseCopiesHaveAllRotted(t *testing.T) {
 	o := newObservatory(t)
-	frame := o.files["east/lights/3.fits"]
+	frame := incompressible(100_000) // so that it lies on the shelves as it is
+	o.add("north", map[string][]byte{"noise": frame})
 	for _, keeper := range o.keepers {
 		shelves, err := filepath.Glob(filepath.Join(keeper.data, "archive", "shelves", "*"))
 		must(t, err)

@@ -31,9 +31,10 @@ type originArchive struct {
 	Keepers  int
 	CaughtUp bool `json:"caught_up"`
 	Origin   struct {
-		Waiting int `json:"chunks_waiting"`
-		Lost    int `json:"chunks_lost"`
-		Dropped int `json:"chunks_dropped"`
+		Waiting  int `json:"chunks_waiting"`
+		Lost     int `json:"chunks_lost"`
+		Dropped  int `json:"chunks_dropped"`
+		Archived int `json:"chunks_archived"`
 	}
 }
 
@@ -191,13 +192,31 @@ func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
 func TestAViewerGivesBackTheSecondsThatAPowerCutTook(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--listen", ownPort(t))
-	viewer := startViewer(t, origin.Link)
-	viewer.get("/past/played") // as its page does, from when on it keeps what it plays
-	played := recordPlayed(t, viewer)
+	played := recordPlayed(t, startViewer(t, origin.Link))
 	feed(t, origin, 'a')
 	played.waitFor(6)
 	deleted := loseSpool(t, origin, played.all()[2].seq)
-	origin = origin.restart()
+	awaitGivenBack(t, origin.restart(), played, deleted)
+}
+
+// The disk has taken no chunk at all, and the viewer is gone.
+func TestAServerGivesBackAWholeRunThatAPowerCutTook(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	server := startRelay(t, origin.Link, "server")
+	feed(t, origin, 'a')
+	server.waitState("live")
+	viewer := startViewer(t, origin.Link)
+	played := recordPlayed(t, viewer)
+	played.waitFor(6)
+	viewer.kill()
+	time.Sleep(2 * time.Second) // so that the server has all that the viewer had
+	deleted := loseSpool(t, origin, 0)
+	awaitGivenBack(t, origin.restart(), played, deleted)
+}
+
+func awaitGivenBack(t *testing.T, origin *node, played *recording, deleted int) {
+	t.Helper()
 	for asked := time.Now().Add(3 * time.Minute); time.Now().Before(asked) && !strings.Contains(origin.stderr.String(), "a viewer gave back"); {
 		time.Sleep(time.Second)
 	}

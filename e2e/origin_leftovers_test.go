@@ -107,10 +107,19 @@ func TestAnOriginArchivesNoSoundFromOffAirAndOwesWhatAnEndFallsInto(t *testing.T
 	endDuringCommentary(origin, origin.RTMPURL, origin.data)
 	eventually(t, "the origin to ask its operator", func() bool { return origin.warns("leftovers-kept") })
 	openConsole(origin).waitText("owing", "not-archived")
-	if refusal := origin.closeArchive(); !strings.Contains(refusal, "not-archived") {
+	if refusal := origin.closeArchive(); !strings.Contains(refusal, "not-archived") || !strings.Contains(refusal, "out of the data folder") { // add refuses them while they are in it
 		t.Fatalf("close says %q", refusal)
 	}
+	export := func() (string, error) {
+		said, err := umbra(t, "archive", "export", origin.Link, "--out", filepath.Join(t.TempDir(), "show.mp4")).CombinedOutput()
+		return string(said), err
+	}
+	eventually(t, "export to say that it may lack that sound", func() bool {
+		said, err := export()
+		return err != nil && strings.Contains(said, "an origin still holds") && strings.Contains(said, "out of its data folder")
+	})
 	must(t, os.RemoveAll(filepath.Join(origin.data, leftovers.Name)))
+	eventually(t, "export to have no doubt", func() bool { _, err := export(); return err == nil })
 
 	commentary(t, origin.RTMPURL, 6).wait()
 	eventually(t, "the sound to be called off air", func() bool { return len(leftoversIn(origin.data, leftovers.OffAirPrefix+"*")) == 1 })
@@ -139,7 +148,7 @@ func TestExportHasTheSoundOfEachPauseOfThePictures(t *testing.T) {
 	startKeepers(t, origin, 3)
 	for i := range 2 {
 		commentary(t, origin.RTMPURL, 7).wait()
-		eventually(t, "the sound to be archived", func() bool { return len(origin.archivedSound()) == i+1 })
+		eventually(t, "the sound to be archived", func() bool { return len(origin.archivedSound()) == i+1 && !origin.isOwed() })
 	}
 	file := filepath.Join(t.TempDir(), "show.mp4")
 	if out, err := umbra(t, "archive", "export", origin.Link, "--out", file).CombinedOutput(); err != nil {
@@ -155,5 +164,19 @@ func TestExportHasTheSoundOfEachPauseOfThePictures(t *testing.T) {
 	}
 	if pictures := decoded("-an -fps_mode passthrough -s 2x2 -pix_fmt gray -f rawvideo") / 4; pictures != 180 {
 		t.Errorf("the export has %d of 180 pictures", pictures)
+	}
+}
+
+// The microphone starts after the last picture, and ffmpeg then sends both in a burst. So the dates do not show where the sound belongs.
+func TestExportFailsIfItCannotHoldTheSoundOfAPause(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	start(t, ffmpeg(t, "-re -f lavfi -i testsrc2=s=160x90:r=30:d=3 -re -itsoffset 4 -f lavfi -i sine=r=22050:d=6 -max_interleave_delta 100000 "+
+		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv "+origin.RTMPURL)).wait()
+	eventually(t, "the sound to be archived", func() bool { return len(origin.archivedSound()) == 1 && !origin.isOwed() })
+	said, err := umbra(t, "archive", "export", origin.Link, "--out", filepath.Join(t.TempDir(), "show.mp4")).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "lacks sound that was on air") {
+		t.Errorf("export: %v\n%s", err, said)
 	}
 }

@@ -97,7 +97,4 @@ func TestTheSmallPicturesPagesKeepWhatMattersInView(t *testing.T) {
 	p.waitText("state", "Live")
 	origin.control("end", "", http.StatusNoContent)
 	p.waitText("curtain-detail", "Thank you for watching.") // this page has passed nothing on
-
-	p.visit(site + "/?replay")
-	p.waitText("full-only", "full picture")
 }

@@ -165,19 +165,30 @@ func startRehearsal(t *testing.T) *rehearsal {
 // upload has a site add a frame for every 6 s around a moment, with the defaults of 'archive add'.
 func (r *rehearsal) upload(number int, around time.Time) {
 	t, name, dir := r.t, r.origin.Telescopes[number].Name, r.t.TempDir()
-	station, size := filepath.Join(dir, name+".station"), 0
+	station := filepath.Join(dir, name+".station")
 	r.atOrigin("authorise", r.origin.Link, "--telescope", name, "--out", station)
 	for i := range 7 {
 		file, frame := fmt.Sprintf("lights/%d.fits", i), frametest.Corona(300+number, around.Add(time.Duration(i-3)*6*time.Second))
 		writeOld(t, filepath.Join(dir, file), frame)
-		r.files[name+"/"+file], size = frame, size+len(frame)
+		r.files[name+"/"+file] = frame
 	}
 	began := time.Now()
-	if code := start(t, r.sites[number].at(umbra(t, "archive", "add", "--station", station, filepath.Join(dir, "lights")))).wait(); code != 0 {
+	add := start(t, r.sites[number].at(umbra(t, "archive", "add", "--json", "--station", station, filepath.Join(dir, "lights"))))
+	if code := add.wait(); code != 0 {
 		t.Fatalf("%s's add exited with %d", name, code)
 	}
+	size := 0 // on the line, where the frames are packed
+	for line := range strings.Lines(add.stdout.String()) {
+		var said struct {
+			Event  string
+			Stored int
+		}
+		if must(t, json.Unmarshal([]byte(line), &said)); said.Event == "archived" {
+			size += said.Stored
+		}
+	}
 	mbps := float64(size) * 8e-6 / time.Since(began).Seconds()
-	if t.Logf("%s added %d bytes at %.2f Mbps", name, size, mbps); mbps > 2 {
+	if t.Logf("%s added %d bytes at %.2f Mbps", name, size, mbps); size == 0 || mbps > 2 {
 		t.Errorf("%s's line is not narrow", name)
 	}
 }

@@ -58,11 +58,11 @@ RTCPeerConnection.prototype.setRemoteDescription = async function ({sdp}) {
 	};
 };`
 
-func watch(t *testing.T, program, page, link string) *watcher {
+func watch(t *testing.T, program, page, link string, programsFlags ...string) *watcher {
 	w := &watcher{t: t}
 	var address, token string
 	if page == "program" {
-		viewer := startViewer(t, link)
+		viewer := startViewer(t, link, programsFlags...)
 		address, token = viewer.HTTP, viewer.Token
 	} else if program == browser.Firefox { // it gets no WebRTC connection on loopback
 		address = serve(t, siteFor(t, link).WithScript(toAnyPeer))

@@ -22,9 +22,10 @@ func storeFiles(n *node) (files int) {
 
 func TestAProgramKeepsThePastOnlyOnceItsPageHasBeenOpened(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t)
+	origin := startOrigin(t, "--upload", oneSlot, "--small", "off")
 	publishClock(t, origin.RTMPURL, "-preset", "ultrafast")
-	viewer := startViewer(t, origin.Link)
+	startRelay(t, origin.Link, "server").waitState("live") // a viewer that the origin feeds keeps what it plays anyway
+	viewer := startViewer(t, origin.Link, "--max-upload", "100kbps")
 	eventually(t, "a few chunks", func() bool {
 		var s struct{ Counters struct{ Chunks int } }
 		viewer.getJSON("/status", &s)

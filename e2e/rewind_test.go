@@ -20,7 +20,12 @@ import (
 )
 
 // noteLanding is a script that notes when the frame was made to which the video has last gone.
-var noteLanding = `addEventListener("seeked", () => (self.landed = Date.now() - ` + clockstream.LagScript + `), true)`
+// On a busy machine the screen can still be black then, which reads as a clock of zero.
+var noteLanding = fmt.Sprintf(`addEventListener("seeked", function read() {
+	const made = Date.now() - %s;
+	if ((made + 100) %% 2 ** %d < 200) setTimeout(read, 20);
+	else self.landed = made;
+}, true)`, clockstream.LagScript, clockstream.Bits)
 
 // waitPast waits until a page with noteLanding has gone to about a time, and says that this is not live.
 // A frame is dated when the origin gets it, which on a busy machine is well after it was made.
@@ -291,4 +296,31 @@ func TestAPauseEndsAtLiveIfNothingIsKept(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	p.press(" ")
 	p.waitFresh("the pause")
+}
+
+func TestAPauseHoldsItsFrameThoughTheBrowserTellsOfFramesLate(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	// From a word of the test until just after the pause, the browser tells of no frame.
+	p := openPrepared(t, startViewer(t, origin.Link).HTTP, noteLanding+`; { const real = HTMLVideoElement.prototype.requestVideoFrameCallback;
+		HTMLVideoElement.prototype.requestVideoFrameCallback = function (tell) {
+			return real.call(this, (now, frame) => {
+				if (!self.tellsLate) return tell(now, frame);
+				self.untoldFrom = frame.mediaTime;
+				this.addEventListener("pause", () => setTimeout(() => {
+					self.tellsLate = false;
+					tell(now, {mediaTime: this.currentTime});
+				}), {once: true});
+			});
+		} }`)
+	p.waitFresh("opening the page")
+	p.waitUntil(`document.getElementById("timeline")`)
+	eval[bool](p, `self.tellsLate = true`)
+	p.waitUntil(`document.querySelector("video").currentTime > self.untoldFrom + 6`)
+	stopped := eval[int64](p, `(document.querySelector("video").pause(), delete self.landed, Date.now() - %s)`, clockstream.LagScript)
+	p.waitUntil(`self.landed`)
+	if early := time.Duration(stopped-eval[int64](p, "self.landed")) * time.Millisecond; early > 3*time.Second {
+		t.Errorf("the pause went back by %v", early)
+	}
 }

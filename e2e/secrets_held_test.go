@@ -58,7 +58,7 @@ func TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced(t *testing.T) {
 	eval[bool](console, `document.querySelector("#keep-secrets button").click() ?? true`)
 	eventually(t, "the operator's word to count", func() bool { return takes(oldToken) })
 	restored.stop()
-	start()
+	restored = restored.startAgain()
 	publish(t, fromAfar(t, restored.RTMPURL))
 	restored.waitState("live")
 }
@@ -226,4 +226,17 @@ func TestTheOperatorKeepsEachTelescopesKeyByName(t *testing.T) {
 	eventually(t, "the other telescope to be refused after a restart", publish(t, restored.Telescopes[1].RTMPURL).exited)
 	publish(t, restored.Telescopes[0].RTMPURL)
 	restored.waitState("live")
+}
+
+func TestASnapshotFromBeforeTheFirstPeerBringsBackNoSecretThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t))
+	replaceSecretsInACopy(t, first).stop()
+	snapshot := first.rebooted().startAgain()
+	if snapshot.takesToken(first.Token) || !snapshot.takesToken(snapshot.Token) || !snapshot.warns("secrets-held") {
+		t.Fatal("the token that was replaced works again, or the printed one does not")
+	}
+	if snapshot = snapshot.keepSecrets().restart(); !snapshot.takesToken(first.Token) {
+		t.Error("the operator's word does not outlast a restart")
+	}
 }

@@ -195,3 +195,45 @@ func TestLateSecondsKeepTheirPlaceThoughTheOriginRestartsWithASlowClock(t *testi
 		})
 	}
 }
+
+// The senders last reach the second of four starts, which makes no cut. The third dates its cut before their recordings.
+func TestALateSecondIsJudgedByTheCutBeforeItThoughALaterClockWasBehind(t *testing.T) {
+	labPath := buildLab(t)
+	t.Parallel()
+	const seconds = 2
+	origin := startOrigin(t, "--telescope", "north,east,west")
+	startKeepers(t, origin, 3)
+	restart := func(skew time.Duration) {
+		origin.stop()
+		origin.cmd.Path, origin.cmd.Env = labPath, append(origin.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%v}`, skew.Seconds()))
+		origin = origin.startAgain()
+	}
+	origin.cutWithCamera(0)
+	origin.cutWithCamera(1)
+	restart(time.Hour)
+	line := newDroppingLine(t, origin)
+	var sites []*node
+	for _, telescope := range origin.Telescopes[:2] {
+		site := startNode(t, umbra(t, "send", line.link, "--key", telescope.RTMPURL, "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+		awaitSender(site.process, sender.NoEncoder)
+		sites = append(sites, site)
+	}
+	line.down.Store(true)
+	for i, site := range sites {
+		start(t, ffmpeg(t, "-re -i "+numberedClip(t, t.TempDir(), 5000+1000*i, seconds)+" -c copy -f flv "+site.RTMPURL)).wait()
+		eventually(t, "the sender to have the clip", func() bool { return senderStatus(site.process).Seconds >= seconds })
+	}
+	tooLateForViewers := time.Now().Add(10 * time.Second)
+	restart(time.Minute)
+	origin.cutWithCamera(2)
+	restart(2 * time.Hour)
+	time.Sleep(time.Until(tooLateForViewers))
+	line.down.Store(false)
+	for _, site := range sites {
+		eventually(t, "the origin to answer for the clip", func() bool { return senderStatus(site.process).Seconds == 0 })
+	}
+	got := stretchesOf(exportedNumbers(t, origin.Link, "--accept-doubt"))
+	if clips := slices.DeleteFunc(got, func(s stretch) bool { return s.first < 5000 }); !slices.Equal(clips, []stretch{{6000, 6000 + seconds*clipFPS - 1}}) {
+		t.Errorf("only the clip from 6000 was on air, and the export has the frames %v", clips)
+	}
+}

@@ -196,7 +196,7 @@ func sendThroughFaults(t *testing.T, dice *rand.Rand, keyframesApart int) {
 	for i, s := range sites {
 		s.check(t, exportedNumbers(t, first.Link, "--telescope", s.name), last[i])
 	}
-	expectExported(t, seen, exportedNumbers(t, first.Link))
+	expectExported(t, seen, exportedWithStandIns(t, first.Link))
 }
 
 // framesOf decodes what a viewer got, but for the chunks that depend on one which it missed.

@@ -1,6 +1,6 @@
 package e2e
 
-// A telescope in a field: the recipe of docs/send.md, behind a carrier's symmetric NAT, on a line that drops.
+// A telescope in a field: the recipe of docs/event-day.md, behind a carrier's symmetric NAT, on a line that drops.
 
 import (
 	"fmt"
@@ -54,11 +54,12 @@ func (f *field) moveTo(host int) {
 func (f *field) cutLine()  { f.atCarrier("nft add rule ip line through drop") }
 func (f *field) mendLine() { f.atCarrier("nft flush chain ip line through") }
 
-// runRecipe runs the manual's first commands as they are written. The umbra on their path also copies its input to received.ts.
+// runRecipe runs the manual's commands for the camera as they are written. The umbra on their path also copies its input to received.ts.
 func (f *field) runRecipe(link, key string) {
-	manual, err := os.ReadFile("../docs/send.md")
+	manual, err := os.ReadFile("../docs/event-day.md")
 	must(f.t, err)
-	recipe := strings.TrimPrefix(strings.Split(string(manual), "```")[1], "sh")
+	_, step, _ := strings.Cut(string(manual), "Connect the camera\n")
+	recipe := strings.TrimPrefix(strings.Split(step, "```")[1], "sh")
 	must(f.t, os.WriteFile(filepath.Join(f.dir, "umbra"), fmt.Appendf(nil, "#!/bin/sh\ntee received.ts | %s \"$@\"\n", umbraPath), 0o700))
 	cmd := f.site.at(exec.Command("sh", "-c", strings.NewReplacer("LINK", link, "KEY", key).Replace(recipe)))
 	cmd.Dir, cmd.Env = f.dir, append(os.Environ(), "HOME="+f.dir, "XDG_CONFIG_HOME=", "PATH="+f.dir+":"+os.Getenv("PATH"))

@@ -140,7 +140,7 @@ func dropEastThroughCutsAndAnEnd(t *testing.T, origin *node) {
 	if len(copies) < 4 {
 		t.Errorf("east has kept only %q of what was not wanted during its drop", copies)
 	}
-	exported := exportedNumbers(t, origin.Link)
+	exported := exportedWithStandIns(t, origin.Link)
 	show := stretchesOf(exported)
 	if len(show) < 2 || show[0].first != 0 || show[0].last < onAir*clipFPS || show[0].last >= own[0].last || show[1].first < westFrom {
 		t.Errorf("the show has the frames %v, and east has sent %v", show, own)

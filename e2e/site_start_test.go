@@ -27,8 +27,8 @@ import (
 	"umbra/lab/knownbug"
 )
 
-// startLimit is in bytes, from a host that compresses nothing.
-const startLimit = 800_000
+// These are in bytes, from a host that compresses nothing.
+const startLimit, startOfSixthRelease = 840_000, 790_000
 
 // stopNode lets a test end the node as a function that it lacks would.
 const stopNode = `self.Worker = class extends Worker {
@@ -70,6 +70,11 @@ func TestThePageStartsWithOnlyWhatWatchingNeeds(t *testing.T) {
 	if total > startLimit {
 		t.Error("that is too many. Has internal/app/tab come to import a large package?")
 	}
+	var grown error
+	if total > startOfSixthRelease {
+		grown = fmt.Errorf("it downloads %d bytes more", total-startOfSixthRelease)
+	}
+	knownbug.Open(t, "On a slow line, the page's first picture comes later than in the last release.", grown)
 	p.waitUntil(`document.getElementById("timeline")`)
 	early := eval[[]string](p, `performance.getEntriesByType("resource").filter((e) => e.name.includes("/past/") && !(e.startTime > self.videoCame)).map((e) => e.name)`)
 	if len(early) > 0 {

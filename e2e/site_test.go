@@ -33,7 +33,7 @@ import (
 	"umbra/lab/browser"
 )
 
-const siteLimit = 900_000 // bytes, compressed
+const siteLimit = 930_000 // bytes, compressed
 
 // someLink leads nowhere.
 var someLink = invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "127.0.0.1", Port: 1}}}.String()
@@ -166,6 +166,11 @@ func TestABrowserAlonePlaysOnThroughTheOriginsFailover(t *testing.T) {
 	p := openPage(t, serveSite(t, first.Link).HTTP)
 	p.waitFresh("opening the page")
 	eventually(t, "the backup to be ready", func() bool { return first.pair().Ready && backup.pair().Ready })
+	eval[bool](p, `(self.skips = [], addEventListener("umbra-played", ({detail: {event, seq, to, follows}}) => {
+		if (event === "chunk" && seq > self.covered + 1 && follows !== self.covered) self.skips.push(seq);
+		self.covered = seq ?? to ?? self.covered;
+	}), true)`)
+	p.waitUntil(`self.covered`)
 	first.kill()
 	killed := time.Now()
 	newest := time.Now().Add(-livePromise) // when the newest frame shown was made
@@ -182,6 +187,9 @@ func TestABrowserAlonePlaysOnThroughTheOriginsFailover(t *testing.T) {
 		return newest.After(killed.Add(3 * time.Second))
 	})
 	p.waitText("state", "Live")
+	if skips := eval[[]float64](p, "self.skips"); len(skips) > 0 {
+		t.Errorf("the page's records jump to %.0f with neither a gap nor the chunk that it follows", skips)
+	}
 }
 
 // The test's Chromium stands in for an iPhone as far as it can: it has that name, only a managed

@@ -115,6 +115,9 @@ func TestAnOriginWithoutFFmpegThinsTheSmallPictureAndSaysSo(t *testing.T) {
 	})
 	origin.control("rate", `{"rate":"400kbps"}`, http.StatusNoContent)
 	origin.waitSmallPicture("thinned", 0.2)
+
+	origin.control("end", "", http.StatusNoContent)
+	eventually(t, "the warning to go at the end", func() bool { return !origin.warns("small-thinned") })
 }
 
 func TestASourceWithoutVideoHasASmallPictureOnlyIfItSendsOne(t *testing.T) {

@@ -18,7 +18,7 @@ func TestEveryReplayHasEachPictureOnceIfTwoOriginsShareNoCut(t *testing.T) {
 	t.Parallel()
 	paired := startOrigin(t, "--listen", ownPort(t))
 	paired.stop()
-	first := startOrigin(t, "--data", paired.data, "--listen", ownPort(t)) // at an address that the backup does not know
+	first := paired.startAgain("--listen", ownPort(t)) // at an address that the backup does not know
 	backup := startOrigin(t, "--backup", paired.Link, "--data", folderWithKeyOf(t, paired))
 	backup.vouchNotClosed()
 	origins := []*node{first, backup}

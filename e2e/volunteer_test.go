@@ -67,7 +67,8 @@ func TestAKeeperStopsAtItsMonthlyCapUntilThatIsRaised(t *testing.T) {
 	origin := startOrigin(t)
 	keepers := []*node{startKeeper(t, origin.Link), startKeeper(t, origin.Link), startKeeper(t, origin.Link, "--monthly-cap", "10MB", "--max-upload", "20Mbps")}
 	capped, frame := keepers[2], filepath.Join(t.TempDir(), "frame")
-	must(t, os.WriteFile(frame, make([]byte, fileBytes), 0o600))
+	content := incompressible(fileBytes)
+	must(t, os.WriteFile(frame, content, 0o600))
 	must(t, os.Chtimes(frame, time.Time{}, time.Now().Add(-time.Hour)))
 	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", "--receipt", frame+".receipt", frame)
 	keepers[0].kill()
@@ -76,7 +77,7 @@ func TestAKeeperStopsAtItsMonthlyCapUntilThatIsRaised(t *testing.T) {
 	// Downloads go on until the only keeper stops. The last of them is left waiting.
 	go func() {
 		for t.Context().Err() == nil {
-			request, _ := http.NewRequestWithContext(t.Context(), "GET", origin.HTTP+"/archive/file/"+zerosHash(fileBytes)+"/east/frame", nil)
+			request, _ := http.NewRequestWithContext(t.Context(), "GET", fmt.Sprintf("%s/archive/file/%x/east/frame", origin.HTTP, sha256.Sum256(content)), nil)
 			if response, err := http.DefaultClient.Do(request); err == nil {
 				io.Copy(io.Discard, response.Body)
 				response.Body.Close()
@@ -97,5 +98,3 @@ func TestAKeeperStopsAtItsMonthlyCapUntilThatIsRaised(t *testing.T) {
 	capped.control("monthly-cap", `{"size":"none"}`, http.StatusNoContent)
 	archiveCommand(t, 0, "get", frame+".receipt", "--out", t.TempDir())
 }
-
-func zerosHash(size int) string { return fmt.Sprintf("%x", sha256.Sum256(make([]byte, size))) }

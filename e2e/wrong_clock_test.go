@@ -18,6 +18,12 @@ import (
 
 // originWithClock runs an origin inside the test's process, where its wall clock can be set ahead by so many nanoseconds.
 func originWithClock(t *testing.T, data, listen string, ahead *atomic.Int64) *node {
+	origin, _ := printingOriginWithClock(t, data, listen, ahead)
+	return origin
+}
+
+// printingOriginWithClock also gives the first line each time that the origin prints it again.
+func printingOriginWithClock(t *testing.T, data, listen string, ahead *atomic.Int64) (*node, <-chan daemon.Ready) {
 	ready, done := make(chan daemon.Ready, 1), make(chan error, 1)
 	options := daemon.Options{
 		Data: data, Listen: listen, HTTP: anyPort, Log: slog.New(slog.DiscardHandler),
@@ -34,10 +40,10 @@ func originWithClock(t *testing.T, data, listen string, ahead *atomic.Int64) *no
 	select {
 	case err := <-done:
 		t.Fatal(err)
-		return nil
+		return nil, nil
 	case r := <-ready:
 		t.Cleanup(func() { <-done })
-		return &node{process: &process{t: t}, Ready: r, data: data}
+		return &node{process: &process{t: t}, Ready: r, data: data}, ready
 	}
 }
 

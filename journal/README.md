@@ -10,8 +10,8 @@ describes the product as it is today.
 - [The baseline that umbra is measured against](baseline.md)
 - [What breaks first at a million viewers](a-million.md)
 - [Where the time goes](where-the-time-goes.md)
-- [The figures of the first release](first-release-figures.md)
-- [Protocol 3 beside the last release and the baseline](release-comparison.md)
+- [The figures of the first release](first-release-figures.md), and [those up to the sixth](earlier-figures.md)
+- [Each release beside the last one and the baseline](release-comparison.md)
 
 ## Encoders, players and pages
 
@@ -31,11 +31,12 @@ describes the product as it is today.
 - [HLS that is the same on every gateway](gateway.md)
 - [How a chunk is cut into MP4 fragments](fragments.md)
 - [Joining chunks into one stream for players](players.md), and [what was tried for their remaining faults](players-limits.md)
-- [Keeping the browser's picture close to live](picture.md), and [going back during the show](going-back.md)
-- [Building and shrinking the browser's WebAssembly](webassembly-build.md), and [the replay in a browser](browser-replay.md)
-- [From the tap to the picture](browser-join.md), [a fast start on a slow line](fast-start.md), and [what a browser costs](browser-cost.md)
+- [Keeping the browser's picture close to live](picture.md), [going back during the show](going-back.md), and [the past from other peers](the-past-from-peers.md)
+- [Building and shrinking the browser's WebAssembly](webassembly-build.md), [the replay in a browser](browser-replay.md), and [the replay for a crowd](replay-for-a-crowd.md)
+- [From the tap to the picture](browser-join.md), [a fast start on a slow line](fast-start.md), [what a browser costs](browser-cost.md), and [the page of a phone that relays](phones-page.md)
 - [The console's picture of the tree](console.md), and [counting people](counting-people.md)
 - [The console's list of servers](fleet.md), and [the event's report](event-report.md)
+- [The origin behind its servers](hidden-origin.md)
 
 ## Sending the stream
 
@@ -62,9 +63,11 @@ describes the product as it is today.
 ## The tree
 
 - [The small picture's tree](small-picture.md), and [one upload for both pictures](small-room.md)
+- [Rushes and reloads](rushes-and-reloads.md)
 - [When a viewer changes picture](changing-picture.md)
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Admission in a standing shortage](waitlist.md)
+- [Phones that relay](phones-that-relay.md)
 - [The handshakes of a million viewers](roster.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
@@ -117,6 +120,7 @@ describes the product as it is today.
 - [When the origin's disk fails](origin-disk.md)
 - [The speed of adding and fetching](archive-speed.md), and [the archive at its full count](archive-at-full-count.md)
 - [Pieces over TCP between fast peers](archive-tcp.md)
+- [Smaller frames](smaller-frames.md)
 - [Why a keeper's memory grows](keeper-memory.md)
 
 ## Testing
@@ -128,9 +132,9 @@ describes the product as it is today.
 - [The second pass over the fifth release's bugs](second-pass-after-the-fifth-release.md)
 - [The third pass over the fifth release's bugs](third-pass-after-the-fifth-release.md)
 - [The fourth pass over the fifth release's bugs](fourth-pass-after-the-fifth-release.md)
-- [The promises, listed and checked from outside](promises-from-outside.md)
+- [The promises, listed and checked from outside](promises-from-outside.md), and [the new ones under load and faults](record-of-the-new-promises.md)
 - [A breach is no exception](breaches-and-exceptions.md)
-- [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), and [the crowd on them](crowd-on-machines.md)
+- [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), [the crowd on them](crowd-on-machines.md), and [hundreds of real pages](pages-on-machines.md)
 - [The simulator's engine](simulator-engine.md), [fitting a million viewers into one machine](simulator-million.md), and [the archive in the simulator](simulator-archive.md)
 - [What random fault schedules found](random-faults.md)
 - [The rules of the slots, checked at every step](slot-invariants.md)
@@ -146,6 +150,7 @@ describes the product as it is today.
 - [What "archived" and "listed" rest on](proof-of-lists-and-copies.md)
 - [What stays open in the archive, and why](archive-left-open.md)
 - [Viewers that are falling behind go before joiners](late-viewers-first.md)
+- [A full tree after a fault](a-full-tree.md), and [the target scenarios at their full size](full-size.md)
 - [Fixes to the tree that were undone](fixes-that-dealt-the-seeds-anew.md)
 - [Pieces take turns on a line](line-turns.md)
 - [The operator's decisions are merged, never copied](merged-decisions.md)
@@ -167,7 +172,7 @@ describes the product as it is today.
 - [A viewer names only the causes that it has seen](causes-that-were-seen.md)
 - [The counts say what they lack](counts-say-what-they-lack.md)
 - [Paths across a LAN](paths-across-a-lan.md)
-- [The viewer's states](viewer-states.md)
+- [The viewer's states](viewer-states.md), and [taking the standby or the refuge away](standby-and-refuge.md)
 
 ## Bugs
 

@@ -17,6 +17,8 @@ An end in a split answered 204 once one keeper had it, while the other side watc
 The origin's own doubt used to travel in the notes. A viewer with no place reads no notes after an end, so it never got that. The doubt is now a bit of the bulletin, in the byte that said "ended".
 No message changed its size. The origin waits 1 s for the other's word before it doubts, so that an ordinary end is sure from its first moment.
 
+`/played` at first said a plain "ended" throughout. It now repeats that record with `end_unsure`. A state of its own would have broken every reader that waits for "ended".
+
 **Cost.** After an ordinary show, pages that stay open say "not sure" once the origin is off. That is true.
 
 ## What the control answers

@@ -8,7 +8,7 @@
 | A build whose shelves have one piece of 256 kB | 60 GB | It changes a constant that every program and format depends on |
 | **A station that packs no small files** | A few GB | Chosen. One constant differs, and only the station uses it. It also gives 47,000 entries, the most that such an archive has. |
 
-`tools/archivebench -keepers 100 -files 47000` does this. It counts copies by listing the keepers' folders, so it takes no program's word. [Figures](../docs/figures.md#as-many-shelves-as-3-tb-have) has the result.
+`tools/archivebench -keepers 100 -files 47000` does this. It counts copies by listing the keepers' folders, so it takes no program's word. [Figures](earlier-figures.md#as-many-shelves-as-3-tb-have) has the result.
 
 ## What it showed
 

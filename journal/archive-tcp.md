@@ -40,7 +40,7 @@ Acks, proofs and every other call stay on QUIC, so no promise rests on TCP.
 | Pushing unpaced pieces over TCP too | | Not measured apart |
 | Staying on TCP through a dip in the limit of up to 0.2 s | | Not measured apart |
 
-[The figures](../docs/figures.md#the-archive) compare the whole with rsync. A station that yields still sends by QUIC, because it reads the queue on its line from QUIC's round trips.
+[The figures](earlier-figures.md#the-archive) compare the whole with rsync. A station that yields still sends by QUIC, because it reads the queue on its line from QUIC's round trips.
 
 ## The limit
 

@@ -42,4 +42,4 @@ Those now are. That gain is within the noise, and was not measured by itself. Wh
 ## Memory
 
 The first measure was the proportional share of resident pages, which rose and fell with every other Chromium on the machine. The node now reports its Go heap and its WebAssembly memory, DevTools gives
-the JavaScript heaps, and `/proc` the pages that no file backs. No collection is forced, so a leak shows as a rise of the least reading. [Figures](../docs/figures.md#the-page-that-needs-no-install) has the hour.
+the JavaScript heaps, and `/proc` the pages that no file backs. No collection is forced, so a leak shows as a rise of the least reading. [Figures](earlier-figures.md#the-page-that-needs-no-install) has the hour.

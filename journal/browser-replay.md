@@ -33,4 +33,27 @@ and an honest keeper's "may be short" was not shown at all.
 The sizes are computed. The checkpoints, the coverage and the choice of one show moved to `archived`, so programs and browsers run the same code. As for a program,
 a keeper's heads are its own claim: if it lies and the other two are behind, the show is short without a warning. Times inside a stretch are not signed either. They only place the chunks on the seek bar, and the middle one of three is used.
 
+## A keeper that has missed an end
+
+Each keeper left the seconds from off air out of its own list, but the page took the union. So one keeper that had missed the end, or a withdrawal, brought them back. A program joins the records first, and judges afterwards.
+
+| Design | Verdict |
+| --- | --- |
+| The page reads the decisions, and runs the programs' judgment | Not built. That goes by every chunk's signed record and by the whole show's clocks. A list has the records of a stretch's ends only, and a long show comes in blocks. |
+| Go by the majority, or by the list with the furthest heads | Not built. Two outdated keepers outvote the one that knows, and heads are unsigned, so any liar could hide the show. |
+| Drop every list that lacks a signed decision which another shows | Not built. An ordinary end would void all the blocks that an open page has, and restart its picture. |
+| A keeper names the chunks that it leaves out | Not built. In a split, the keeper that has the end may lack the other side's chunks, so it cannot name them. |
+| **A keeper shows its last signed decisions, and the ranges that it keeps** | Chosen. For each decision, some keeper that has it must keep a chunk. |
+
+The judgment stays in one place, `client.Select`, which keepers run. A list is unchanged until there is an end or a withdrawal. It then grows by one record for each log that has one, and by 32 bytes for each unbroken range.
+The ruling follows the list as a value of its own, which earlier pages pass over. The first download was 839,700 bytes before and 839,651 after, so the change is lost in the noise of packing.
+
+A liar that shows a record which the others lack can hide chunks until they have it. The page therefore says that the show may be short unless two keepers have every decision, and asks further ones.
+A liar can also claim a record and keep the chunks, as it always could. Only a page that judged for itself would see that.
+
+A page with a complete list asked for no other until it had played it all. It now asks every two minutes, the pace at which it already asks for the title. A page that plays a web host's copy does not.
+The player also moved only forward when its list changed. With 40 s taken out before the playhead, it would have skipped 40 s that were on air, so it now moves back.
+
+## Loss
+
 With 1% loss the replay stalled three times in 30 s in two of three trials. Asking four keepers for eight chunks at once, in place of three for four, gave three or four stalls in every trial, and was not kept.

@@ -53,7 +53,23 @@ goroutine that writes `/played` has its own timer. That run was not repeated. A 
 
 A slow request for the time makes a viewer overrate its lag. It asks six more times, and then not for 40 minutes.
 Asking every 15 s for as long as it seems late (7a153019) was taken out again. With it, one of the 20 seeds of TestViewersOnNarrowDownloadsNameTheirParents had `sent-away`, and without it none has.
-That may be chance, or the cost of more requests on lines that are already full. It was not traced. Taking the other picture's quick answer would need no request, and is untried.
+That may be chance, or the cost of more requests on lines that are already full. It was not traced.
+
+The second attempt asks every 15 s only while the clock's margin is over 1 s, the stream seems that late, and the download has no queue. A request then costs a full line nothing, and all 20 seeds pass.
+Each picture also takes the other's quick answer. A viewer whose requests took 1.8 s for two minutes has its true lag within 25 s of the end of that load. Until then `/status` gives the margin.
+
+## One picture lacked the time that the other had
+
+In `replay 70905 --backup --seed 31`, the origin returns with its clock 45 s slow. A viewer's full picture had the new run's time at 28.06 s. Its small one began to get that run at 29.70 s, too late to overhear the answer.
+Three requests through its parents went unanswered, so it played by the old clock, and said "behind" from 30.30 s to 33.49 s with a lag under 3 s.
+A picture that has to repeat a request now takes the other picture's clock, if it says "behind" and would be live by that clock. That viewer is then live at 30.43 s.
+Taking it also when the viewer is truly behind changed 3 of 20 schedules with a backup, and gained nothing.
+Taking it before the first request would save up to one retry. That is untried, since it would change the timing of more simulated takeovers.
+
+## Screens inherited a false blame
+
+A head told its screens only that the full picture came too slowly, and one that had seen nothing itself called that `slow-line`. Making "unknown" the zero value would have taken the true reason from screens on a slow line.
+So the head passes on whether it has proved its line the cause, in a spare bit. Behind a relay that sagged, five screens said `slow-line` for 164 s in six runs, and now for none.
 
 ## The title went away
 

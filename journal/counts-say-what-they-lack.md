@@ -44,9 +44,23 @@ That is exact for one wave of changes, and too small if as many change in each d
 A copy of the simulator's checker was made to allow for `changing` and `at_least`, and run on about 200 schedules of `--backup` from 6100041. The margin covered 13 for 8 in 6100120, but not 15 for 12 in 6100150.
 `at_least` covered the archive's low count in six schedules, but not all of it in 6100167, 6100203 and 6100239. In the first of those it stayed 11 short to the end. They are not traced.
 
+The strict bound was built after all, because it needs no room in a question to the origin. Only those who have just *come to* the small picture say so, and they have a parent.
+Those who have left it follow from that number and from the change in the count. A first version had everybody tell of a change in either direction, which added nothing but bytes in the full picture's tree.
+TestTheMarginCoversAnExchangeThatGoesOn has 24 people swap pictures 20 times a second, with clocks up to 0.6 s apart.
+
 ## Causes that the console had not seen
 
 - "Viewers see it now" was said by an origin whose line was cut. It cannot tell that from a dead partner, so it now says whom it has reached.
 - An origin that stood by reported its own change of telescope, which no viewer had.
 - Seconds that the origin never had were put down to its line, since viewers report them as lost.
 - "UDP not reached" meant only that no stranger had tested the port. A small audience has no stranger.
+
+## The archive's low counts, traced
+
+In 6100203, six entries of the other origin had lost their holders to a wipe. They rightly did not count, but nothing said "at least". In 6100167, a rolled-back backup had archived eleven items on keepers that were then wiped.
+That origin knew all along that it could not vouch for its disk, and refused to confirm lists. `at_least` now uses that same test, and is also set while any entry waits for a run that does not answer.
+
+## One liar
+
+An honest child can have nearly the whole audience below it, and the origin knows nothing of the tree's lower levels, so any cap on a child's claim would cut true counts.
+The console instead says how many people are left without the largest branch. A liar with one place cannot raise that beyond the truth. One with two places among the origin's children can, so the bug stays open.

@@ -45,7 +45,7 @@ The first run had the same fault, with 3.7 s. The search is now one look-up, and
 
 ## The third run, and the answer
 
-It was at 0f592283, on 64 machines, and no clock's doubt passed 5 ms. [Figures](../docs/figures.md#ten-thousand-real-processes-beside-the-simulator) has both sides.
+It was at 0f592283, on 64 machines, and no clock's doubt passed 5 ms. [Figures](earlier-figures.md#ten-thousand-real-processes-beside-the-simulator) has both sides.
 
 **They agree on who gets which picture, and how soon.** Both meet all the limits of `crowd`. The share of seconds at full quality is 43% against 44%, and the first picture's p99 is 4.1 against 3.7 s.
 

@@ -73,7 +73,7 @@ Unpacking takes 0.26 s in Node.js on a busy machine, and all but the last stream
 browsers compile a function when it is first called. The first connection was already made during the download. Packing adds about 2.5 s to `umbra site` in a build from source, and esbuild adds 5 MB to the program.
 
 Together, these took the median from 36 to 11.1 s on 0.7 Mbps, and from 5.2 to 3.5 s on 4 Mbps, against 2801a211, which also had no small picture.
-On 50 Mbps nothing is gained: the download ends 0.14 s sooner, and unpacking then takes 0.2 s longer. [Figures](../docs/figures.md#the-page-that-needs-no-install) has the method.
+On 50 Mbps nothing is gained: the download ends 0.14 s sooner, and unpacking then takes 0.2 s longer. [Figures](earlier-figures.md#the-page-that-needs-no-install) has the method.
 
 ## Leaving functions out safely
 

@@ -6,7 +6,7 @@ A relay sealed and sent under one lock, so it stopped at about 1,000 browsers, o
 release 2801a211 took 1,034 to 1,290, used 1.4 cores, and lost 19 to 69% of their chunks. It also made only 210 handshakes a second.
 
 All figures here are from `tools/relaybench` on a virtual machine with 32 AMD EPYC cores at 2.6 GHz, three runs each, unless they say "busy machine".
-That one had a load of 80 to 300, so its figures only show proportions. [The figures](../docs/figures.md#one-relay-with-many-children) have the result.
+That one had a load of 80 to 300, so its figures only show proportions. [The figures](earlier-figures.md#one-relay-with-many-children) have the result.
 
 ## The roofline
 

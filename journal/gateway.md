@@ -21,7 +21,7 @@ as the count of breaks did. So the origin fills both counts in when it signs, an
 A run that takes over at the next place [goes on with the other origin's count of breaks](bugs/gateway-skips-at-takeover.md), but [has numbers of its own](bugs/gateways-differ-during-a-split.md).
 
 The cost is that a gateway cannot split a long exposure, so its target duration then grows.
-[The figures](../docs/figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.
+[The figures](earlier-figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.
 
 ## Players that hold to RFC 8216
 

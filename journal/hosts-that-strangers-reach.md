@@ -46,3 +46,25 @@ since a dishonest keeper can show another key at each address. So two addresses 
 
 **Tests.** TestAKeeperInTheBuildingIsNoHostBeforeAnybodyComesFromOutside, TestHoldersThatNoStrangerHasReachedAreCalledUnproven, TestTheFirstThreeHoldersAreProvenIfAnyAreAndNobodyIsShutOut,
 TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin and TestAKeeperInBothFamiliesIsNotItsOwnWitness.
+
+## A station finds the firewall out
+
+The attempts above all looked for proof that a keeper is open, and a small broadcast has no stranger left to give it. Proof that one is *shut* is as good, and a station is a stranger at the moment when it matters.
+Its first dial either gets in, which proves the keeper, or needs an introduction. Until now the introduction spoiled that test, since the keeper wrote at once.
+
+| Option | Verdict |
+| --- | --- |
+| Count every introduction as a verdict | Two lost packets would shut a sound keeper out. |
+| The keeper waits before it writes, and sees whether the dial arrives | QUIC's pauses grow to 1.6 s, and an outage that ends during the dial still looks like a firewall. |
+| **The keeper answers "knock first", and the client sends six datagrams and asks again** | Chosen. The two calls show that both lines work just before and after the knocks. The verdict also needs that same dial to succeed once the keeper has written. |
+| Believe any client | Anybody could then stop the archiving of a broadcast whose keepers are unproven. Only a station's grant is believed. |
+| A ring of first contacts | Not built, for the reasons above. It would cover the show too. |
+
+The verdict lasts for the keeper's run, so a restart after the firewall was mended clears it. Nothing changes for a keeper that is proven, or in the simulator, whose keepers never ask for knocks.
+In the test with such a firewall, `add` called the file archived on two reachable hosts, and now waits for a third.
+
+The show's seconds and `add --data` meet no stranger, so there the keeper still counts. `add` and `close` now say "unproven". `add` asks the holders themselves at its end, since their records lag behind the proof that it has just given them.
+
+The first verdict needed only that the dial succeeded at some time. A split between the station and the keeper that healed 1.5 s after the introduction then shut a sound keeper out, and with three keepers nothing more was archived.
+The station now dials afresh once the keeper has written, and the verdict needs that to work within half a second and three round trips. A split that heals in just that moment still passes for a firewall.
+A verdict that is missed leaves the keeper unproven, which `add` says.

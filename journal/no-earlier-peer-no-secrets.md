@@ -48,3 +48,29 @@ Only the second of these is a true limit. The others are choices, since an origi
 - A disk that never had a peer has nobody to ask, and goes on. So a snapshot from before the first viewer or keeper takes a replaced token until a keeper or the other origin brings the new one.
 - An earlier peer that was itself cut off from the later run answers for the disk, though it knows no more.
 - A snapshot with memory keeps its token and keys until a peer brings the newer ones. Holding them would shut the operator out at each outage of the line. For a few seconds after it wakes, it still takes its witnesses for fresh.
+
+## Two of those choices were taken back
+
+A disk that never had a peer now goes on only if the note in the temporary folder is there, since that has any later secret. After a restart of the computer it asks the operator, as its lists already did.
+A system that can keep no note goes on, or each restart of a rehearsal would need a click.
+
+A snapshot with memory usually has its clock set soon after it wakes. An origin whose clock leaps forward, and whose peers are all gone 5 s later, starts again inside its process. That reuses every rule of a start.
+
+| Option | Why not |
+| --- | --- |
+| Hold the secrets whenever the peers are gone | The encoder beside the origin could not reconnect during an outage of the line, and those seconds would be lost. |
+| Hold them at every leap | A small computer sets its clock minutes after it boots, perhaps in mid-show. |
+| Refuse only callers from outside while the peers are gone | A tunnel looks like the inside, and a remote telescope could not connect while the keepers are off for the night. |
+
+Until its clock is set, such a snapshot has the same inputs as an origin whose line has failed.
+
+## Starting again was the wrong tool
+
+A second engineer broke that restart in three ways, each with a test.
+
+- The origin judged 5 s after the leap, and a dead child stays listed for 7 s. A snapshot whose clock is set as it wakes, which is the usual case, was never held.
+- A viewer or keeper that came in those 5 s was written to the disk, and then answered for the new start as an earlier peer.
+- A laptop that has slept shows both signs until its line is back. The restart hung up on its encoder, which ffmpeg does not outlast, and would have dropped any seconds that waited in memory.
+
+The origin now begins its hold again in place, 9 s after the leap, and goes by the peers that it knew at the leap. That also covers `--stdin`.
+The price is that an encoder which is already connected stays on air. Hanging up would lose a real show's seconds in the common case, to shorten a leak in the rare one.

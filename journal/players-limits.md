@@ -56,6 +56,11 @@ So even if exposures were split, only a target of 17 s or more would keep all th
 A build with a fixed target of 25 s bore that out. Of a minute of an ordinary show behind nginx, mpv showed 26 and 27 s, where it shows 60. VLC showed 11 s and was 38 s behind, where it is 6 s behind.
 Only segments that the gateway makes up could avoid that, and gateways could not agree on those.
 
+## GStreamer beyond a restart of the origin
+
+`playbin3` went on after such a restart on a viewer's playlist, on the small one and on the master. It stopped when its gateway restarted, and when the origin was away for 25 s from a gateway with no other peer, which then refuses.
+The older `playbin` decodes umbra's HLS but shows none of it. It showed none of ffmpeg's own fragmented HLS either when it came late, so it seems to wait for the timestamps. Only segments made for each player could help.
+
 ## The page's first download
 
 Two lists name functions that a watching page never calls. Without them the download was 845,070 bytes in place of 782,556, where 800,000 are allowed, so they stay.

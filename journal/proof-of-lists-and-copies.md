@@ -55,3 +55,23 @@ The console and `archive status` go on calling such items unproven, and a truste
 A second look asked who else could prove such a keeper. A new port proves nothing, since that firewall goes by address, and `keeper/router.go` already tries spare ports for the routers that go by port.
 Any peer that the keeper has written to is let in, so only the first datagram between two hosts is evidence, and only for the one that receives it. Three keepers could each be proven if they first wrote to each other in a ring.
 That was not built: it needs an order among joiners, and one change of address leaves no stranger again. So this is no proven limit. No byte is lost, and any other peer that is up restores the way in, but `add` does not mention it.
+
+[A station can now find such a keeper out](hosts-that-strangers-reach.md#a-station-finds-the-firewall-out).
+
+## The replay and mirrors
+
+A viewer's search for the show took two keepers' word and said nothing. It gets each log of chunks whole, so a hole there shows by itself, and the viewer has the other logs for its own pages.
+So the usual check costs it next to nothing. In an archive of over 4,000 files, where it keeps no logs, the replay's list says that it is unproven.
+
+503 for mirrors had been rejected, since it would fail every large archive whose origin is off. A mirror is patient, though, where a page is not.
+For 10 minutes after a mirror's request, a viewer has the origin check each page, or else copies up to 32 MiB of the logs. Only beyond both does rclone get 503.
+
+## No default for trusted keepers
+
+Servers that show the operator's pass are the operator's, so their keepers could count as trusted with no flag. But most servers keep nothing, and a rented one is switched off after the show.
+From then on nothing could be archived, for a reason that the operator never chose. If trust lapsed whenever those servers are silent, it would promise nothing. So it stays a flag, and `add` says when it is not in use.
+
+A trial build then took the other safe default, and called nothing archived without a trusted keeper. TestOnePersonWithThreeAddressesCannotLoseAFile no longer showed the loss.
+But on the real programs, an origin with three honest keepers and no flag archived nothing, and `export` had no frame. It was dropped.
+No rule can lie between the two: the three keepers of that test run the unchanged program until they stop, so the origin gets the same messages as from three volunteers. Only the operator has more to go by.
+`close` now says so as `add` does, since the show's seconds never pass through `add`, and people clear their cards after closing.

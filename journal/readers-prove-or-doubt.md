@@ -30,7 +30,15 @@ The chunk's line has `follows` there, so that a reader can tell such a jump from
 Takeovers with keyframes 0.7 and 1.4 s apart, whose chunks are long and short by turns, showed two more faults. A run's last chunk was taken to last a second, so one of 0.2 s displaced the backup's next as `unaired`.
 The export lacked 1.4 s in 2 of 21 takeovers. Its count of pictures now gives its length. And after two takeovers within a second, only the twin that was not chosen named the chunk before, which made a false gap.
 
-A cut to a keyframe that is older than the last picture is a `step-back`, with exit status 0, since the records prove it. Dropping either side's overlap would have lost pictures that viewers played.
+A cut to a keyframe that is older than the last picture is a `step-back`. A stand-in can only begin at a keyframe, so the live show has that step, of up to 2 s.
+
+| Option | Verdict |
+| --- | --- |
+| Name it, and exit with 0, since the records prove it | The first choice. But a script then publishes a file that shows a moment twice, and nobody has read the event. |
+| Drop the last pictures before the cut | Not built. It loses pictures and sound that viewers played, and the export would differ from the replay. |
+| Have the stand-in wait for its next keyframe | Not built. Viewers would wait up to 2 s longer, and the archive would have a hole in place of the step. |
+| Exit with 1 at every step | Not chosen. SRT waits 250 ms or more for repairs, so a plain cut from an RTMP camera to an SRT one would need a flag. |
+| **Exit with 1, unless the log has the operator's cut there and the step is within a line's 3 s** | Chosen. The file keeps every picture. |
 
 ## The replay goes on at a keyframe inside a chunk
 
@@ -55,6 +63,11 @@ A late second is neither displaced by, nor ordered among, chunks of a clock that
 
 The judge of late seconds tries each place that such a second can have among the cuts of an unmet clock, and takes it if any of them wants its telescope.
 A first try did that for all unmet clocks. After two plain restarts it would have archived a passed-over telescope, so cuts from before the sender's own last clock count as earlier.
+Random stories of cuts, restarts with other clocks and a dropped line then broke that on the real programs, in 2 of 6. The judge never tried the place before all such cuts, and took a cut that was dated in the future for an earlier one.
+Both are right only for a second on the present clock. The fix passed those six stories and four more.
+One hole was left. If the sender's last clock had no cut, the dates of other clocks were believed as far as they lay before the second, so a later start whose clock was behind could make a second unwanted.
+Each clock's start is now logged with the version of the last choice before it, so no date of another clock is believed. If that note is missing, every place among the cuts is tried, which can only want more.
+Noting the telescope on air again at each start would have needed no new value, but after a cut that has not yet gone on air it would make the former telescope wanted.
 Telling the sender that the second is doubtful was rejected: the user would have to judge what readers can keep and name by themselves.
 
 ## Which lists are in doubt
@@ -63,3 +76,12 @@ Telling the sender that the second is doubtful was rejected: the user would have
 so a plain restart would have needed a flag. That left one wrong answer in reach: the first origin returned, with its keepers, after the backup had archived a file among others, and `get` lacked it with exit status 0.
 So an origin counts as none if it confirms no list, and both the other origin and keepers on three hosts have been silent since its start. Without those keepers in the rule, a backup that was off since a rehearsal made `export` fail. Asking that the other answers *now* made `get` exit with 1 just after a plain takeover.
 The price is that `get` and `export` wait 5 s for a silent origin, where they waited 1.3 s. A file that was asked for by name or hash is verified and whole. So is an exported span that has no gap and ends within the list. `ls` says what its list is complete for.
+
+### An origin that answers, and confirms nothing
+
+A single origin's answer was taken as enough. A snapshot that heard one of its four keepers then let `get` exit with 0, without a file that the other three had.
+An origin now counts as none while it has not heard enough earlier keepers since a start or a pause, while its witnesses are gone, if it knew no keeper before its computer restarted, or if its note names entries that it lacks.
+In its first minute it keeps the reader waiting for up to 15 s, so that `get` just after a restart does not fail.
+
+We tried the strict rule too: exit status 0 only if the origin knows all its earlier runs. `get` then failed after a plain restart of the origin's computer with all its keepers on, and would after any stop of over 30 s.
+That restart and a snapshot whose keepers have all missed a later run [are the same to every peer](only-a-brief-break.md), so one of them must get the wrong status. The restart is the common one, and both say that the archive may have more.

@@ -1,9 +1,169 @@
-# Protocol 3 beside the last release and the baseline
+# Each release beside the last one and the baseline
 
-The method is that of [the figures](../docs/figures.md#1000-viewers-on-real-processes). Each pair of commits ran alternately, and each cell is seeds 1 / 2 / 3.
+The newest comparison comes first. Each pair of commits ran alternately on real processes, and each cell is seeds 1 / 2 / 3. No run was dropped or repeated.
 No run overloaded the lab unless its table says so.
 
-## Beside the last release
+## 32825817 beside the sixth release and the baseline
+
+The machine was a virtual one with 32 AMD EPYC cores, which ran nothing else. Its host had other tenants. The lab of 32825817 drove both programs by `--umbra`, so one checker judged both.
+[The figures](../docs/figures.md#1000-viewers-on-real-processes) have the command for the shortened `totality`.
+
+### With room to spare
+
+| `totality` | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| The lab was overloaded | yes / no / no | **yes** / no / no |
+| Seconds in which peers were starved | 0 / 0 / 0 | **41** / 0 / 0 |
+| Chunks lost, of about 65,000 | 0 / 0 / 0 | **15,457** / 0 / 0 |
+| Lag p50, s | 1.19 / 1.19 / 1.18 | 1.30 / 1.19 / 1.18 |
+| Lag p99, s | 1.45 / 1.40 / 1.39 | 7.91 / 1.40 / 1.37 |
+| Longest lag, s | 2.01 / 2.03 / 2.38 | 11.43 / 2.04 / 2.17 |
+| Join p99, s | 1.62 / 1.47 / 1.44 | 28.58 / 1.45 / 1.44 |
+| Mean depth | 3.18 / 3.14 / 3.15 | 3.70 / 3.14 / 3.16 |
+| Overhead, % | 9.5 / 9.4 / 9.5 | 24.8 / 9.4 / 9.4 |
+| Cores, all viewers | 11.9 / 10.7 / 11.9 | 13.7 / 11.9 / 12.1 |
+| Largest peer, MB | 39.1 / 39.6 / 39.1 | 44.1 / 41.3 / 41.3 |
+| Violations | 0 / 0 / 0 | 0 / 0 / 0 |
+
+**On seed 1, 32825817 lost 23.7% of its chunks.** Each commit played `totality`, `crowd-lab` and `wifi-lab` in a row for each seed, and the host's delays were measured only for the three together.
+The cores waited 93 / 22 / 123 s for the host with dbc555d6, and 866 / 31 / 12 s with 32825817. So the likely cause is the host, but the run was not traced.
+It shows again that a crowd which is short of processor time collapses. It does not show whether dbc555d6 would have done better, since that commit's overload was one stall of 50 ms.
+The same seed lost nothing without the archive, below.
+
+On seeds 2 and 3, lag, joining and overhead have not changed. The largest peer takes 2 MB more, and the viewers take 12% and 2% more processor time.
+
+### With a full tree
+
+| `crowd-lab`: 900 programs | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| Lost, % of about 112,800 | 48.9 / 53.7 / 48.6 | 48.3 / 53.8 / 48.9 |
+| Dark seconds | 1 / 0 / 9 | 0 / 0 / 0 |
+| Lag p50, s | 1.21 / 1.23 / 1.20 | 1.22 / 1.24 / 1.21 |
+| Lag p99, s | 1.89 / 1.94 / 2.03 | 1.90 / 1.83 / 1.80 |
+| Longest lag, s | 4.04 / 3.79 / 3.57 | 3.57 / 3.64 / 4.86 |
+| First picture p99, s | 4.70 / 3.46 / 4.34 | 3.86 / 3.21 / 3.14 |
+| Join p99, which is the wait for the full picture, s | 155 / 154 / 154 | 151 / 156 / 152 |
+| Overhead, % | 13.8 / 14.4 / 13.7 | 13.8 / 14.3 / 13.6 |
+| Cores, all viewers | 6.8 / 6.9 / 7.0 | 7.9 / 6.8 / 7.5 |
+| Largest peer, MB | 33.6 / 32.9 / 32.8 | 35.2 / 34.8 / 34.5 |
+| Violations | 0 / 0 / 0 | 0 / 0 / 0 |
+
+Both commits met every limit, and lost nothing after admission. The share of the full picture has not changed, since programs that cannot relay stand in for the phones here.
+The first picture comes sooner on every seed. Memory is 2 MB higher, and the median processor time 9% higher.
+
+### With phones on Wi-Fi
+
+Both commits played the same file. The page of dbc555d6 never relays on a phone, whatever its connection. The whole crowd arrives before the measuring begins, so there is no figure for joining.
+
+| `wifi-lab`: 30 real pages and 70 programs | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| Phones that fed others | 0 / 0 / 0 | 24 / 26 / 25 |
+| Lost, % of about 5,600 | 74.6 / 74.5 / 75.4 | 42.4 / 33.1 / 32.1 |
+| Dark, % | 20.6 / 21.7 / 18.2 | 0 / 0 / 0 |
+| Lag p50, s | 1.23 / 1.24 / 1.32 | 1.21 / 1.20 / 1.20 |
+| Lag p99, s | 2.53 / 2.75 / 2.40 | 1.49 / 1.75 / 1.54 |
+| Overhead, % | 17.1 / 17.4 / 16.8 | 20.6 / 20.7 / 19.7 |
+| Cores, all viewers | 4.5 / 4.3 / 5.5 | 9.0 / 9.2 / 9.4 |
+| Largest browser, with shared memory counted several times, MB | 895 / 897 / 899 | 954 / 957 / 956 |
+| Violations | 0 / 0 / 0 | 0 / 0 / 0 |
+
+Relaying phones give everybody a picture, and more than double the seconds in full. They cost twice the processor time and 3 points of overhead.
+The scenario was written so that the phones must relay, so this is the gain where it is largest.
+
+### A drop, a takeover and a regional cut
+
+The crowd is that of `origin-line-drops-lab` at twice the size: 592 programs and 4 servers, of which at most 349 played the full picture at once. The fault comes at 40 s of 80, while people still join.
+
+```sh
+sed -E '/^\[\[fault/,$d; s/\[5, 35\]/[3, 22]/; s/\[45, 80\]/[32, 62]/; s/from_s = 42/from_s = 30/
+  s/duration_s = 95/duration_s = 80/' scenarios/origin-line-drops-lab.toml > full.toml
+fault() { cat full.toml; printf '%s\n' '[[fault]]' 'at_s = 40' "$@"; }
+fault 'do = "mute"' 'who = "origin"' 'for_s = 3' > drop.toml
+fault 'do = "vanish"' 'who = "origin"' '[backup]' 'upload_mbps = 30' > takeover.toml
+fault 'do = "partition"' 'who = "crowd:servers"' 'share = 0.5' 'with = 0.33' 'for_s = 15' > cut.toml
+sudo bin/umbra-lab run drop.toml --scale 2 --umbra bin/umbra --seed 1 --report r.json
+```
+
+*Never* means not in the 37 s that were left of the run.
+
+| Nothing leaves the origin for 3 s | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| Back at the usual lag, s | never / 26 / never | 3 / 3 / 3 |
+| The last viewer was within 8 s of live, s | 32.3 / 16.4 / 33.9 | 5.7 / 4.7 / 5.1 |
+| Lost, % of about 15,200 | 45.5 / 53.7 / 46.3 | 41.4 / 51.1 / 43.4 |
+| Seconds lost after admission | 50 / 6 / 34 | 0 / 0 / 24 |
+| Dark seconds | 2 / 0 / 0 | 0 / 0 / 0 |
+| Dark among the excused seconds, % | 0.048 / 0.036 / 0.156 | 0 / 0 / 0 |
+| Lag p50, s | 5.35 / 2.70 / 5.59 | 1.45 / 1.28 / 1.24 |
+| Lag p99, s | 6.69 / 5.56 / 6.62 | 2.00 / 1.97 / 1.76 |
+| First picture p99, s | 7.9 / 8.8 / 6.6 | 4.6 / 4.6 / 6.4 |
+| Overhead, % | 19.6 / 17.6 / 23.9 | 16.6 / 17.8 / 16.6 |
+| Cores, all viewers | 8.3 / 6.2 / 7.6 | 6.2 / 5.5 / 5.7 |
+| Largest peer, MB | 33.7 / 32.2 / 33.3 | 34.5 / 34.5 / 34.7 |
+| Violations | 1 `lost-to-joiner` / 0 / 1 `wrong-figure`, for behind | 0 / 0 / 0 |
+
+| The origin is destroyed, and a backup takes over | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| Back at the usual lag, s | 15 / 7 / 17 | 9 / 8 / 7 |
+| Lost, % of about 23,500 | 42.0 / 50.5 / 45.1 | 41.2 / 51.0 / 43.0 |
+| Seconds lost after admission | 0 / 0 / 0 | 0 / 0 / **43** |
+| Dark seconds | 1 / 0 / 0 | 0 / 0 / 0 |
+| Lag p50, s | 1.46 / 1.31 / 1.36 | 1.32 / 1.29 / 1.26 |
+| Lag p99, s | 4.24 / 4.26 / 5.35 | 3.56 / 3.76 / 3.39 |
+| First picture p99, s | 4.3 / 4.0 / 3.1 | 5.9 / 2.8 / 3.8 |
+| Overhead, % | 16.3 / 17.0 / 19.0 | 15.8 / 16.6 / 15.7 |
+| Cores, all viewers | 7.9 / 6.5 / 7.0 | 6.7 / 6.3 / 6.6 |
+| Largest peer, MB | 35.4 / 35.7 / 37.1 | 37.1 / 37.2 / 36.2 |
+| `lost-to-joiner` | 2 / 0 / 0 | 0 / 0 / 0 |
+| `wrong-figure`, for archived | 1 / 1 / 1 | 1 / 1 / 1 |
+
+In all six runs, the backup gave no count of archived items from the takeover to the end, and the checker wants one within 5 s. It showed no false number.
+This crowd has no keepers and the first origin never returns, so the backup probably has nobody to catch up from. That was not traced.
+
+| Half the servers and a third of the viewers are cut off for 15 s | dbc555d6 | 32825817 |
+| --- | --- | --- |
+| Back at the usual lag, s | 0 / 7 / 4 | **6 / 7 / 9** |
+| The last viewer was within 8 s of live, s | 4.8 / 5.6 / 3.9 | 4.5 / 4.8 / 3.9 |
+| Lost, % of about 18,600 | 40.9 / 51.2 / 45.9 | 41.4 / 51.0 / 47.5 |
+| Seconds lost after admission | 0 / 0 / 5 | 0 / 0 / 0 |
+| Dark seconds | 0 / 0 / 0 | 0 / 0 / 0 |
+| Lag p50, s | 1.28 / 1.29 / 1.30 | 1.27 / 1.30 / 1.33 |
+| Lag p99, s | 4.24 / 4.50 / 4.89 | 4.15 / 4.35 / 4.97 |
+| First picture p99, s | 18.7 / 5.8 / 16.6 | 16.7 / 7.2 / 17.1 |
+| Overhead, % | 17.3 / 17.4 / 17.0 | 17.4 / 17.8 / 17.1 |
+| Cores, all viewers | 6.3 / 6.2 / 6.4 | 6.7 / 6.2 / 6.6 |
+| Largest peer, MB | 32.9 / 33.2 / 33.8 | 35.0 / 34.5 / 35.5 |
+| Violations | 0 / 0 / 0 | 0 / 0 / 0 |
+
+The drop is mended, and the takeover's lag is lower on every seed. The cut shows no gain, and its lag comes back 5 to 6 s later on two seeds, though within the 10 s allowed.
+This crowd has no churn, and its cut is half as long as that of `region-cut-off`. So it is easier than that scenario, which [misses its limits in the simulator](full-size.md).
+The cores waited 305 / 10 / 23 s for the host during the three runs of dbc555d6, and 25 / 6 / 5 s during those of 32825817. That favours the later commit on seed 1.
+
+### Beside 9be77f4
+
+| `totality`, with `--no-archive` | 9be77f4 | 32825817 |
+| --- | --- | --- |
+| The lab was overloaded | no / yes / no | no / no / no |
+| The cores waited for the host, s | 34 / 242 / 6 | 399 / 96 / 17 |
+| Chunks lost, of about 65,000 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Lag p50, s | 1.21 / 1.21 / 1.19 | 1.20 / 1.19 / 1.18 |
+| Lag p99, s | 1.57 / 1.69 / 1.50 | 1.42 / 1.40 / 1.38 |
+| Longest lag, s | 2.88 / 3.99 / 2.51 | 2.12 / 2.07 / 2.05 |
+| Join p50, s | 1.32 / 1.29 / 1.21 | 0.86 / 0.86 / 0.81 |
+| Join p99, s | 2.62 / 2.56 / 2.57 | 1.44 / 1.42 / 1.40 |
+| Mean depth | 3.04 / 3.06 / 3.04 | 3.16 / 3.13 / 3.14 |
+| Overhead, % | 12.1 / 12.2 / 12.0 | 9.4 / 9.4 / 9.4 |
+| Cores, all viewers | 8.8 / 9.0 / 8.5 | 12.0 / 11.4 / 11.3 |
+| Median peer, MB | 19.8 / 19.8 / 19.7 | 30.8 / 30.8 / 30.6 |
+| Largest peer, MB | 21.7 / 22.7 / 21.6 | 32.6 / 32.9 / 32.4 |
+| Violations | 4 / 4 / 4 | 0 / 0 / 0 |
+
+Lag, joining and overhead are better on every seed. Depth, memory and processor time are worse on every seed: a peer takes 11 MB more, and the median processor time is 29% higher.
+The baseline's violations are all `wrong-figure`, for four figures that today's checker does not find on its console.
+
+## Protocol 3 beside the last release
+
+The method from here on is that of [the earlier figures](earlier-figures.md#1000-viewers-on-real-processes).
 
 Each commit ran in its own lab, with the archive on. No run had a violation or lost a chunk, of about 65,000 owed in each.
 
@@ -61,7 +221,7 @@ On `branch`, the later commit has less overhead. It is worse on every seed in la
 processor time is 33% higher. c87b2f6 and 3edd487, below, are from before cbc3768, which made a viewer wake less often to check its limits.
 d55e41b and bd4fb07 are from after that change. `branch` was not measured again.
 
-## Beside the baseline
+## Protocol 3 beside the baseline
 
 [The baseline](baseline.md) has no archive, so the later commit's lab ran both programs with `--no-archive`. No run lost a chunk, of about 65,000 owed in each.
 
@@ -132,7 +292,7 @@ No run had a violation or lost a chunk, of about 65,000 owed in each. The last c
 
 ## Two earlier sets beside 2801a211
 
-[The figures](../docs/figures.md#1000-viewers-on-real-processes) have the third of three sets. With plenty of room, lag and loss have not changed, and a peer takes 3 MB more.
+[The figures](earlier-figures.md#1000-viewers-on-real-processes) have the third of three sets. With plenty of room, lag and loss have not changed, and a peer takes 3 MB more.
 
 In the first set, 7b36a5ea lost nothing in `totality`, with a lag p99 of 1.39 / 1.43 / 1.38 s. 2801a211 had 2.14 / 1.39 / 1.38 s, and its first run was overloaded.
 

@@ -81,3 +81,62 @@ At 0b1b3777, `crowd --scale 5` played to its end, with a million viewers, of who
 The share that is not at full quality grows with the crowd: it is 63.6% at 200,000. The cause was not traced. [Smaller runs](small-room.md) show where room lies idle.
 
 A second run, at 63bc465b, got only 8 cores beside other work and was stopped after 93 of its 260 s. It had 451,000 viewers and no violation by then.
+
+## A second pass, for `wifi-crowd`
+
+That crowd has 80 packets and 40 timers for each second watched, against about 45 and 23 in `crowd`, and its origin is hidden.
+The profiles are of aeea2c38: its first 50 s with 43,000 viewers, and shortened copies with 3,000 and 6,000. The machine was busy, so only their shares count.
+
+| Change | What it had cost, by those profiles |
+| --- | --- |
+| The watch on a hidden origin's address visits only the fields that can hold an address, and copies none | 6.5 to 9% of the time, and two fifths of all garbage |
+| A connection keeps only the tallies that are in use, and so does a relay | 768 bytes for each connection and each node, though most connections count nobody |
+| A relay looks through its children's counts without allocating | A tenth of the remaining garbage |
+| A mailbox gives back the room of a burst, and a bounded list never has room beyond its limit | Mailboxes were 5% of the live heap. What these two save was not measured apart. |
+| The slot checker counts a relay's load in one pass | 1.5% for both passes |
+
+The timed run is the first 34 s of `wifi-crowd --scale 1.5` without its faults, which 41,871 viewers try. It had room for 35% of garbage, as a million has, on 32 quiet cores. The builds took turns.
+
+| | Wall, s | Processor, s | Live heap at the last collection, GB | Collections |
+| --- | --- | --- | --- | --- |
+| aeea2c38 | 34.2, 38.9, and over 120 (see below) | 679, 737 | 2.61, 2.64 | 74 |
+| With these changes alone | 29.4, 30.4, 32.7 | 598, 612, 636 | 2.39, 2.44, 2.40 | 60 or 61 |
+
+The five reports were the same to the byte. So were those of two random schedules with an archive. For the tallies and the look through the children, so were `schools`, a small `wifi-crowd` and six schedules of different families.
+The first, fourth and fifth rows, without the other two, gave 389, 431 and 459 s against 456, 478 and 496 s on a shorter run.
+
+**The aim was missed.** A second watched still takes over 1 ms in these runs, which are all joining. So a million should take about 50 core-hours, or two hours, with 60 to 70 GB live. That is an estimate.
+The profile is as flat as before. Even with 460 viewers, its top lines are first touches of memory.
+
+### A stall at the start
+
+One timed run sat on one core for 120 s, and four of an earlier series spent 29 to 137 s in the kernel, where most take 4 to 10. We first blamed the machine.
+`PrepareHeap` reserved the whole heap as one allocation. If that began on a page which had been used, Go wrote zeroes over all of it, which is 95 GB for a million.
+TestPreparingTheHeapTakesOnlyAddressSpace shows that on the old code. The reservation is now made in pieces. The stalled runs themselves were not traced.
+
+### What failed this time
+
+These are processor seconds outside the kernel, for the first 30 s of the same run on 32 cores.
+
+| Build | Three runs |
+| --- | --- |
+| Without either | 389, 431, 459 |
+| Prefetching (3caff278) only the small objects that a turn touches: the carrier's link, the parent's connection and feed, the uplink | 402, 447, 470 |
+| Those, and both nodes | 379, 442, 476 |
+| Those, and the relays' parts, the screen and the past | 444, 448, 486 |
+| A profile-guided build | 410, 415, 432 |
+
+The guess was that the last prefetcher lost only because it fetched too much. No gain shows above the noise, so neither was kept.
+
+A viewer that has left the small tree keeps its last node there, which is over 9 kB. Several parts of the full node point into it, and some still read it, so freeing it could change results. It was left.
+
+## The million with phones on Wi-Fi was stopped after 42 s
+
+`wifi-crowd --scale 5` was started at 32825817, with a profile-guided build. Its first 40 s took 3,870 core-seconds for 2.5 million seconds watched, and the cost of a further second did not fall as the crowd grew.
+That is 1.5 ms each, and the whole run has 154 million. At that rate it needs about 65 core-hours. The whole run of 200,000 then took 8.5, or 1.0 ms for each second, which would make 42. The estimate above was 50. The heap had 63 kB for each viewer.
+The machine was needed for the tests and the other scenarios, so the million was interrupted, and [the crowd of 200,000](full-size.md) was played to its end in its place.
+
+By then 180,567 had tried to watch, at the million's rate of 5,400 a second, with its 100 servers and a hidden origin. There was no violation, and the origin's control traffic peaked at 3.6 Mbps.
+That says nothing of the peak, the rush or the loss of the servers. **A million with phones that relay has not been played.**
+
+A shorter run was weighed and not made. To reach a million for 12 core-hours, joiners must come at three times the rate that the servers are sized for, which would measure only their handshakes.

@@ -54,4 +54,4 @@ One figure cannot be right for a crowd of phones, because the plan is not told h
 So the plan gives both ends wherever they differ by over 1% of the crowd, and advises enough servers for the worse one.
 A flag for the pace of arrival was not built, since no operator knows that pace beforehand.
 
-The guess was that the third row would reach the better end. It does not: 23 have the full picture a minute later. No run has reached that end, so it is only a bound.
+The guess was that the third row would reach the better end. It does not: 23 have the full picture a minute later. No run has reached that end, so it is only a bound. (Since the changes for rushes, this row does reach it: 179 with no picture against 194 planned.)

@@ -63,3 +63,14 @@ So the test plays eleven lines with CUBIC, and most must reach the old limit. **
 
 An overloaded run of the lab still fails for every violation that a slow machine cannot excuse. The third run is judged whole, overloaded or not,
 so a product that overloads the machine by itself still fails.
+
+## A fourth search, after phones began to relay
+
+Each of these failed once in a whole run, at a load of about 140 on 32 cores.
+
+| Test | Cause | What was done |
+| --- | --- | --- |
+| `TestConsoleFollowsAnOriginThatComesBackChanged` | ffmpeg was too slow for the small picture, and the advice about that stayed after the end | The product was mended |
+| `TestAPageThatSlowsDownShedsTheChildrenThatItStarves` | The page had shed three of four children, but the last was not seen within 2 s of live. The log had no figures. A starved browser was the guess, but the test passed four times with the browser held to one or two cores. In three of those runs the page stayed about 90% busy with one child, whose lag fell only slowly | Not mended. The test now logs those figures. Moving it to the quiet stage was undone, since nothing showed that the test is wrong |
+| `TestNoPieceIsSentTwiceWhereThatWouldNotHelp` | [An upload overrates its line](bugs/upload-overrates-its-line.md) | The rate counts only acknowledged pieces |
+| `TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks` | The test could kill the origin before it had saved any keeper. It then rightly doubts its disk, and `export` exits with 1. A copy that forces this order gave the same log | The test waits until the keepers are in the saved roster |

@@ -80,3 +80,19 @@ What could be closed [has been](bugs/old-secrets-from-own-computer.md): callers 
 
 **Tests.** TestNoDecisionIsCalledSureWhileTheOtherOriginMayHaveThreeKeepers, TestAPartedOriginKeepsARevokedStationOutAmongNewKeepers, TestRevokeIsNotSureWhileAnEarlierKeeperKnowsNoneOfThoseTold,
 TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut and TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced.
+
+## Late gossip made a revocation sure
+
+TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove failed once on an overloaded machine, and the product was at fault in a way that fits. A keeper counted as knowing of a move if its silence began after that.
+But the receiver of a gossip request takes it to have travelled for half a tick. One that waits longer, in a handshake or a queue, moves a dead keeper's last sign of life forward, and so can any stranger's.
+With one such request, `revoke` exited with 0 every time. The origin now counts only keepers that it has heard itself since the move, and calls the others.
+
+`toldEnough` at first went on by silences. We thought that the origin's own failed calls bound the error, but one late request made `revoke` exit with 0 there too, in 6 of 6 runs.
+It now counts a keeper as silent since the origin last heard it itself. That alone would leave every revocation unsure after a restart with one keeper off, so the origin's roster file keeps those times.
+For a keeper that the origin had never heard, the told had to be older than it was. Its age comes by gossip too, so that only narrowed the case.
+A record tells only how long its keeper had been one when it signed, so an origin that learns of a dead keeper late takes it for a young one. With its roster removed, `revoke` was unsure, and sure after late gossip
+in the test.
+
+Such a keeper now counts as knowing nobody (TestRevokeIsNotSureOnLateGossipOfAKeeperThatTheOriginHasNeverHeard). The price is small: it must have been off ever since this origin's disk began.
+Until it returns or is forgotten, `revoke` then exits with 1 and `close` needs `--last-origin`, as both already did with three keepers off. No other test of revoking, closing or restoring had to change.
+The roster's file had the same mistake. One with no times at all passed for an earlier release's, whose gossip is believed, so it now names the keepers that were never heard too.

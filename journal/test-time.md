@@ -62,3 +62,14 @@ But the machine was then about 90% busy throughout. 32,000 core-seconds are 17 m
 | Running the tests of `e2e` that go one at a time beside the others | About five minutes of `e2e`, but only once the simulator is shorter |
 
 A run beside eight other people's tests, at a load of over 300, failed in over twenty tests of `e2e` and four of the archive. So the overlap has limits, and machines with under 32 cores still take turns.
+
+## Looking for repeated work in the simulator's tests
+
+The sweeps and searches were read for a schedule that is played twice with the same seeds. There was one: two tests each played schedule 70905, with 40 and with 50 seeds.
+They now judge the same 50 reports, which saves 40 runs of about 10 core-seconds, or 2% of the simulator's share. The sweeps with and without the small picture share seeds, but not runs.
+
+Two schedules with an archive spent 11% of their time in SHA-256, 9% in polling waiting tasks, and 2% in copying writes that the model of a disk already held.
+The poll now compares numbers in place of times, and the copy is gone. Their reports are unchanged, and the gain was not timed.
+
+**This does not bring the 18 minutes nearer.** In the table above, lint, unit tests and `e2e` in turn take 23 minutes, and `quiet` takes 10 after them. A simulator that cost nothing would only leave them more processor.
+Those two chains have to shorten first. Whole runs of CI have taken 36, 31 and 31 minutes, and the last of those failed.

@@ -42,6 +42,12 @@ A wrong first guess was that every file in `maybe-on-air/` should count. Each pl
 With two origins, each file was archived once, and one that an end at the parted other origin fell into stayed owed. But one `export` in five lacked the file, with no word.
 Both origins had signed the last second, microseconds apart, and the copy that the show leaves out passed for a chunk beyond the span.
 
+An audit on the real programs then found two more exits with 0. After an end in mid-commentary, the console said `owed` and `close` refused, but `export` had 5 of 20 s of sound and no doubt.
+Checkpoints already carry the debts under the origin's signature, so it now reads the origins' own there. A sender's debt is no doubt, since every running sender has one.
+And with a microphone that started late, ffmpeg sent all in a burst. The sound was dated 3 s before the first picture, and was dropped with no word. Each file in the span is now written, or named with exit status 1.
+
+With one picture every 5 s, an end leaves one owed file, with the next picture and the sound from both sides of the end. That debt is true, but the advice was not: it said to add the files and then take them out, and `add` refuses whatever lies in an origin's data folder. Each message now says to move them first.
+
 ## A power cut under a hung disk
 
 With no keeper on, only viewers have those seconds. Since they [can go back](going-back.md), programs keep 15 minutes of signed chunks.
@@ -55,5 +61,9 @@ With no keeper on, only viewers have those seconds. Since they [can go back](goi
 
 On real programs, 3 of 6 played seconds were lost without it, and none with it. A wrong guess was that a viewer loses its parent at a restart. It stayed at depth 1 throughout, and never asked.
 
-It is only a part of a cure. Browsers, viewers below another, and those whose page was never opened give nothing back. If the disk took no chunk of a run, the origin counts only the last one, and so asks for no more.
+At first only programs whose page had been opened kept anything, and an origin's children are mostly servers, which have no page. Now each child of the origin starts that store.
+A ring in memory would spare their disks, but 64 MB hold 4 minutes, and the show that goes on after the restart would push those out before the origin has asked. The children are few, so the disk won.
+Two more holes showed with it. A child that the restart moved down never asked. And if the disk took no chunk of a run, the origin asked only for the last one, so it now asks for the 1,000 before too.
+
+Browsers give nothing back, and nobody has what is older than 15 minutes. An origin with a hung disk, no keeper, no backup and only browsers below it still loses those seconds, and counts them.
 Two origins take nothing, since a viewer may have played what one signed after the other had ended the show.

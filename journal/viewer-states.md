@@ -53,3 +53,25 @@ The tree's own tests pass with it, and no standing fell in the 44 tests of the s
 Its checker still finds refused permits in schedule 900176 with `--lines`, on seeds 2 and 4. Those that we traced had expired or had no time of issue, though their relay had just passed them on. We have not found out why.
 
 Commit c8a5d36a has a trial of the two missing invariants, with their checks and nine levels of the time in hand. It is in the history but not in the code, since it has no paired comparison, and still shows `offer-refused` in schedule 900176 with `--lines`.
+
+## Where the aims stand
+
+| Aim | State |
+| --- | --- |
+| The state machine changes no report in 2,000 schedules and `crowd-small` | 1,423 schedules and `crowd-small` were played, as above. |
+| Paired losses are no worse on 2,000 fresh seeds | Not shown. Only 173 were played, below. Two of the four invariants are not in the product. |
+| `upstream` is split into packages whose imports point one way, and the protocol's page has the diagram | Met |
+| `upstream` is smaller, and has fewer constants | Missed, below |
+| Three whole runs of CI pass, in 18 minutes | [Missed](test-time.md) |
+| The standby and the refuge are tried without | [In part](standby-and-refuge.md) |
+
+On seeds 7,800,001 to 7,800,173 of `--lines`, aeea2c38 lost 0.97 times as many seconds after admission as dbc555d6 (0.73 to 1.28), and 0.994 times as many at full quality (0.987 to 1.001).
+**It had 1.41 times the dark seconds (0.96 to 2.06),** which may be chance, and was not traced. Neither had `sent-away` or `relay-overbooked`, and `lost-to-joiner` went from 5 seeds to 2. That compares all the changes between the two, and not only these.
+
+| `upstream` and the packages below it, without tests | dbc555d6 | 19410981 |
+| --- | --- | --- |
+| Packages | 1 | 14 |
+| Lines | 5,092 | 6,892, of which 1,606 are in the top package |
+| Lines that are neither blank nor only a comment | 4,124 | 5,360 |
+| Its own constants, apart from enumerations | 43 | 40 |
+| Names that it takes from package `tuning` | 115 | 128 |

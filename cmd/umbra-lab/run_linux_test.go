@@ -26,8 +26,7 @@ import (
 // labCores is what the tests other than the smoke run need, side by side.
 const labCores = 8
 
-// TestRealProcesses drives the built umbra-lab, as its users do.
-func TestRealProcesses(t *testing.T) {
+func buildLab(t *testing.T) labBinary {
 	if err := fabric.Usable(); err != nil {
 		lacking.Skip(t, "%v", err)
 	}
@@ -35,6 +34,12 @@ func TestRealProcesses(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", string(lab), ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	return lab
+}
+
+// TestRealProcesses drives the built umbra-lab, as its users do.
+func TestRealProcesses(t *testing.T) {
+	lab := buildLab(t)
 	// Each run builds umbra. With an empty cache, ten compilers at once would
 	// take a minute, and starve the runs that had begun.
 	for _, tags := range []string{"", "lab"} {
@@ -85,15 +90,7 @@ var timeless = []string{
 func (lab labBinary) playPrepared(t *testing.T, scenario string, prepare func() (flags []string)) labReport {
 	const mostRuns = 3
 	for run := 1; ; run++ {
-		path := filepath.Join(t.TempDir(), "report.json")
-		out, failure := exec.Command(string(lab), append([]string{"run", scenario, "--worst", "--report", path}, prepare()...)...).CombinedOutput()
-		t.Logf("%s", out)
-		var r labReport
-		text, _ := os.ReadFile(path)
-		if err := json.Unmarshal(text, &r); err != nil {
-			t.Fatal(errors.Join(failure, err))
-		}
-		t.Logf("%+v", r.Extra)
+		r, failure := lab.playOnce(t, scenario, prepare()...)
 		wrong := slices.ContainsFunc(r.Violations, func(v report.Violation) bool { return slices.Contains(timeless, v.Kind) })
 		if r.Overloaded && !wrong && run < mostRuns {
 			continue
@@ -103,6 +100,20 @@ func (lab labBinary) playPrepared(t *testing.T, scenario string, prepare func() 
 		}
 		return r
 	}
+}
+
+// playOnce returns the report, and how the lab exited.
+func (lab labBinary) playOnce(t *testing.T, scenario string, flags ...string) (labReport, error) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	out, failure := exec.Command(string(lab), append([]string{"run", scenario, "--worst", "--report", path}, flags...)...).CombinedOutput()
+	t.Logf("%s", out)
+	var r labReport
+	text, _ := os.ReadFile(path)
+	if err := json.Unmarshal(text, &r); err != nil {
+		t.Fatal(errors.Join(failure, err))
+	}
+	t.Logf("%+v", r.Extra)
+	return r, failure
 }
 
 func needCores(t *testing.T) {

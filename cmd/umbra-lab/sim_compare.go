@@ -38,7 +38,7 @@ func newCompareCommand() *cobra.Command {
 	file := f.String("scenario", "", "play this `file` with each seed, in place of the random schedules")
 	scale := f.Float64("scale", 1, "multiply every crowd's count")
 	tune := f.String("tune", "", "override the tree's tuning in NEW, as in Silence=300ms")
-	for _, family := range []string{"lines", "backup", "small"} {
+	for _, family := range []string{"lines", "backup", "small", "servers", "hidden"} {
 		cmd.MarkFlagsMutuallyExclusive("scenario", family)
 	}
 	cmd.RunE = func(cmd *cobra.Command, programs []string) error {

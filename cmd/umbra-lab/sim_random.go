@@ -45,22 +45,28 @@ func (fs findings) write(out io.Writer, replay string, most uint) {
 }
 
 // scheduleFlag chooses among the families of random schedules.
-type scheduleFlag struct{ lines, backup, small bool }
+type scheduleFlag struct{ lines, backup, small, servers, hidden bool }
 
 func addScheduleFlag(cmd *cobra.Command) *scheduleFlag {
 	f := new(scheduleFlag)
 	cmd.Flags().BoolVar(&f.lines, "lines", false, "use the schedules with shortages and home lines, where no admitted viewer may lose a chunk to a joiner")
 	cmd.Flags().BoolVar(&f.backup, "backup", false, "use the schedules with two origins, which are parted, frozen and restarted in any order")
 	cmd.Flags().BoolVar(&f.small, "small", true, "add the small picture, and phones that need it; --small=false plays the full picture alone")
+	cmd.Flags().BoolVar(&f.servers, "servers", false, "add three servers, which the link names")
+	cmd.Flags().BoolVar(&f.hidden, "hidden", false, "add those servers, and hide the origins behind them")
 	cmd.MarkFlagsMutuallyExclusive("lines", "backup")
 	return f
 }
 
 func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
+	s := f.generateFull(seed)
 	if f.small {
-		return scenario.WithSmall(f.generateFull(seed))
+		s = scenario.WithSmall(s)
 	}
-	return f.generateFull(seed)
+	if f.servers || f.hidden {
+		s = scenario.WithServers(s, f.hidden)
+	}
+	return s
 }
 
 func (f *scheduleFlag) generateFull(seed uint64) *scenario.Scenario {
@@ -80,6 +86,11 @@ func (f *scheduleFlag) replayArgs() []string {
 	args := []string{"replay"}
 	if !f.small {
 		args = append(args, "--small=false")
+	}
+	if f.hidden {
+		args = append(args, "--hidden")
+	} else if f.servers {
+		args = append(args, "--servers")
 	}
 	if f.lines {
 		return append(args, "--lines")

@@ -91,6 +91,9 @@ func newArchiveLink() *cobra.Command {
 			if err == nil {
 				err = link.CheckKeepers()
 			}
+			if s.edition == nil {
+				link.Entries = s.link.Entries // those who watch the replay meet there
+			}
 			text := link.String()
 			if s.edition != nil {
 				text = edition.LinkTo(link, s.edition.ID)

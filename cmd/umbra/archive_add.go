@@ -128,12 +128,32 @@ func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e s
 	case "plan":
 		text = fmt.Sprintf("%s would be added, %s. Nothing was sent.", count(int(*e.Files), "file"), byteSize(*e.Bytes))
 	case "done":
-		text = fmt.Sprintf("%s archived, %s. The receipt is %s", count(int(*e.Files), "file"), byteSize(*e.Bytes), e.Receipt)
+		text = fmt.Sprintf("%s archived, %s%s. The receipt is %s", count(int(*e.Files), "file"), byteSize(*e.Bytes), savingText(e), e.Receipt)
 	}
 	if e.Warning != "" {
 		text += " (" + e.Warning + ")"
 	}
 	if flags.json || text != "" {
 		flags.print(cmd, e, "%s", text)
+	}
+	flags.noteCaveats(cmd, e)
+}
+
+// savingText is empty unless packing has saved a hundredth.
+func savingText(e station.AddEvent) string {
+	if e.Stored == nil || (*e.Bytes-*e.Stored)*100 < max(*e.Bytes, 1) {
+		return ""
+	}
+	return fmt.Sprintf(", stored in %s (%d%% saved)", byteSize(*e.Stored), (*e.Bytes-*e.Stored)*100 / *e.Bytes)
+}
+
+// noteCaveats says what is not known of the hosts that an event rests on. In JSON, the event says so itself.
+func (f *archiveFlags) noteCaveats(cmd *cobra.Command, e station.AddEvent) {
+	if e.Unproven && !f.json {
+		f.note(cmd, "Some copies are unproven: no stranger has reached their hosts yet, so it is unknown whether those can serve with no other peer up. "+
+			"Run 'umbra archive verify' from another network, which tries them.")
+	}
+	if e.Untrusted && !f.json {
+		f.note(cmd, "The origin names no trusted keeper, so nothing shows that the three hosts of a file belong to three people.")
 	}
 }

@@ -39,6 +39,9 @@ func (f *curateFlags) curate(cmd *cobra.Command, c archive.Curation, items []str
 				cmd.PrintErrf("Published %s, %s. Cite the link above, and:\n%s\nAny peer serves it for mirroring at /archive/edition/%s/\n",
 					count(int(*e.Files), "file"), byteSize(*e.Bytes), printable(e.Citation), e.SHA256)
 			}
+		case "closed":
+			f.print(cmd, e, "The archive is closed, and at least three hosts know it. The origin can be switched off.")
+			f.noteCaveats(cmd, e)
 		case "waiting":
 			f.print(cmd, e, "waiting: %s", e.Error)
 		default:
@@ -126,11 +129,7 @@ All but two of the keepers' hosts must answer, so that no other origin can miss 
 Each sender, each station that was adding and the other origin must have said that it is done.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := flags.curate(cmd, archive.Curation{Close: true, LastOrigin: lastOrigin, GiveUp: giveUp}, nil)
-			if err == nil {
-				flags.print(cmd, map[string]string{"event": "closed"}, "The archive is closed, and at least three hosts know it. The origin can be switched off.")
-			}
-			return err
+			return flags.curate(cmd, archive.Curation{Close: true, LastOrigin: lastOrigin, GiveUp: giveUp}, nil)
 		},
 	}
 	flags.add(cmd)

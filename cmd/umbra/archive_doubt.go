@@ -15,7 +15,8 @@ import (
 const acceptDoubt = "accept-doubt"
 
 var (
-	errNotCurrent  = errors.New("the archive may have more or newer items, since it has not been closed and an origin does not answer")
+	errNotCurrent = errors.New("the archive may have more or newer items, since it has not been closed, and an origin does not answer, " +
+		"or waits for its earlier keepers or for 'umbra archive vouch'")
 	errUnsureDates = errors.New("the times may have picked the wrong seconds of the show")
 	errUnsureAir   = errors.New("it is unknown whether some of the chunks were on air")
 )

@@ -16,6 +16,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/registrar"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/media"
 )
@@ -74,9 +75,11 @@ func newArchiveExport() *cobra.Command {
 						return err
 					}
 				}
-				gaps, err := p.export(out, numbers, part.Continues, pauses)
+				gaps, err := p.export(out, numbers, part.Continues, part.Notes, pauses)
 				if gaps == 0 && want.endsWithin(whole) { // the chunks themselves show that the span has no others
 					p.mayLackItems = false
+				} else if !p.coverage.Closed && registrar.OriginsOwe(p.coverage.Notes) {
+					p.doubt(errStillHeld)
 				}
 				return cmp.Or(err, lost)
 			})
@@ -106,8 +109,8 @@ func (p *picked) keepSentBy(telescope string) {
 }
 
 // export writes the picked chunks, and reports and counts its gaps. It leaves out a chunk that is listed but cannot be fetched, and then fails.
-// continues is as in chain.Part.
-func (p *picked) export(out string, numbers numbering, continues []bool, pauses map[string]*pause) (gaps int, err error) {
+// continues and notes are as in chain.Part.
+func (p *picked) export(out string, numbers numbering, continues []bool, notes []chain.Note, pauses map[string]*pause) (gaps int, err error) {
 	partial := filepath.Join(filepath.Dir(out), ".umbra-"+rand.Text()+".part")
 	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
@@ -126,7 +129,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool, pauses 
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	var written []chain.Place
-	hasLast, steps := false, stepFinder{clocks: numbers.clocks}
+	hasLast, steps := false, stepFinder{clocks: numbers.clocks, cuts: cutsIn(&p.records), notes: notes}
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)

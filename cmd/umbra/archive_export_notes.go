@@ -71,6 +71,7 @@ var noteDoubts = map[chain.Kind]error{
 	chain.Undated:     errors.New("the file was written, but the true time of some of its seconds is unknown"),
 	chain.MaybeOffAir: errors.New("the file was written, but it is unknown whether all of it was on air: watch it before you publish it"),
 	chain.Repeat:      errors.New("the file was written, but it may have seconds twice: watch it, and leave those out with --from and --to"),
+	chain.LeadIn:      errStepsBack,
 	chain.Rivals:      errMayLackSeconds,
 	chain.MaybeOnAir:  errMayLackSeconds,
 }

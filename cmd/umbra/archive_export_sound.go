@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +19,12 @@ import (
 
 // soundSlack is how far the date of such a file may be from that of the last chunk before it, in either direction.
 const soundSlack = 1500 * time.Millisecond
+
+var (
+	errLacksSound = errors.New("the file was written, but lacks sound that was on air with no picture")
+	errStillHeld  = errors.New("the file was written, but an origin still holds sound or video that may be part of the show. " +
+		"Move the files in not-archived/ and archive/maybe-on-air/ out of its data folder, and then add what belongs to the show with 'umbra archive add'")
+)
 
 // A pause is the time between a chunk and the next, with the files of sound from it.
 type pause struct {
@@ -57,6 +62,11 @@ func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 			}
 		}
 		if last < 0 {
+			if len(picked) > 0 && !slices.ContainsFunc(whole, func(it catalogue.Item) bool { return it.Time < picked[0].Time-halfSecond }) {
+				first := picked[0].Path() // it is dated before the whole show, so it has no place, and must be named
+				pauses[first] = cmp.Or(pauses[first], &pause{})
+				pauses[first].sounds = append(pauses[first].sounds, sound)
+			}
 			continue
 		}
 		for _, it := range whole {
@@ -101,7 +111,8 @@ func (p *picked) fill(mp4 *media.Export, in *pause) error {
 		if written {
 			in.left -= sound.Length().Duration()
 		} else {
-			p.flags.note(p.cmd, fmt.Sprintf("The sound in %s fits into no pause of the pictures, so it is not in the file. 'umbra archive get' fetches it.", it.Path()))
+			p.doubt(errLacksSound)
+			p.flags.print(p.cmd, map[string]any{"event": "sound-left-out", "item": it.Path()}, "%s: left out, because it fits into no pause of the pictures. 'umbra archive get' fetches it", it.Path())
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/app/director"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
@@ -41,7 +42,61 @@ func TestExportNamesACutThatStepsBack(t *testing.T) {
 		for i := range f.found {
 			f.found[i].by = f.found[i].by.Round(100 * time.Millisecond)
 		}
-		if want := []stepBack{{2, c.want}}[:min(1, c.want)]; !slices.Equal(f.found, want) {
+		if want := []stepBack{{seq: 2, by: c.want}}[:min(1, c.want)]; !slices.Equal(f.found, want) {
+			t.Errorf("%s: the steps back are %v", name, f.found)
+		}
+	}
+}
+
+// The operator cuts at 10.9 s, and again a second later, to a telescope whose line is slower.
+func TestEachOfTwoQuickCutsAccountsForItsOwnStepBack(t *testing.T) {
+	at := func(ms int) unit.Instant { return unit.Instant(time.Duration(ms) * time.Millisecond) }
+	f := stepFinder{clocks: chain.Clocks{}, cuts: []director.ChoiceDate{{At: at(10900)}, {At: at(11900)}}}
+	for i, begins := range []int{10000, 11000, 11000, 11000} { // the last is a stand-in
+		content, err := media.Parse(recut.Cut{To: 10}.Chunk(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		content.Break = true
+		data, err := content.Bytes()
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.add(chain.Place{Moment: chunk.Moment{Seq: uint64(i + 1), Time: at(begins)}}, data, false)
+	}
+	if len(f.found) != 2 || !f.found[0].asDirected || f.found[1].asDirected {
+		t.Errorf("the steps back are %v", f.found)
+	}
+}
+
+// One origin has cut to a telescope that is seconds late, just as the other took over with the earlier one.
+func TestExportNamesALongStepBackBetweenTwoOrigins(t *testing.T) {
+	content, err := media.Parse(recut.Cut{To: 10}.Chunk(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	content.Break = true
+	data, err := content.Bytes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const first, other = 7, 1 << 37
+	for name, c := range map[string]struct {
+		at    time.Duration
+		notes []chain.Note
+		named bool
+	}{
+		"with no note":                 {4 * time.Second, nil, true},
+		"beside late seconds":          {4 * time.Second, []chain.Note{{Kind: chain.Late, From: first, To: first}}, true},
+		"beside a fork of other runs":  {4 * time.Second, []chain.Note{{Kind: chain.Fork, From: 2 * other, To: 2 * other}}, true},
+		"at a fork":                    {4 * time.Second, []chain.Note{{Kind: chain.Fork, From: first, To: first}}, false},
+		"where the order is unknown":   {4 * time.Second, []chain.Note{{Kind: chain.Unordered, From: other, To: other}}, false},
+		"within a line's usual delays": {9 * time.Second, nil, false},
+	} {
+		f := stepFinder{clocks: chain.Clocks{}, notes: c.notes}
+		f.add(chain.Place{Moment: chunk.Moment{Seq: first, Time: unit.Instant(10 * time.Second)}}, data, false)
+		f.add(chain.Place{Moment: chunk.Moment{Seq: other, Time: unit.Instant(c.at)}}, data, false)
+		if named := len(f.found) == 1 && !f.found[0].asDirected; named != c.named || len(f.found) > 0 != c.named {
 			t.Errorf("%s: the steps back are %v", name, f.found)
 		}
 	}

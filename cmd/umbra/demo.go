@@ -39,6 +39,8 @@ func newDemoCommand() *cobra.Command {
 			own := func(page string) string { return httpapi.OwnerURL(page, r.Tokens[page]) }
 			output.announce(cmd.OutOrStdout(), r, greeting{cmp.Or(r.Site, own(r.HTTP)), [][2]string{
 				{"Watch in a browser", r.Site},
+				{"To go back", "Press a marker or the timeline under the picture, and then Live."},
+				{"The replay", r.Replay},
 				{fmt.Sprintf("A program's player, %d hops down", r.Depth), own(r.HTTP)},
 				{"The small picture", own(r.Small)},
 				{"Console", r.Console},

@@ -25,7 +25,7 @@ func newRelayCommand() *cobra.Command {
 	upload := addParsedFlag(cmd, "upload", "", viewer.ParseUpload, "the `RATE` that this server's connection can send (default measured)")
 	gateway := cmd.Flags().String("gateway", "", "also serve the live stream as HLS on `ADDR`, read-only, for a web server or CDN to cache")
 	name := addParsedFlag(cmd, "name", "", fleet.ParseName, "the `NAME` under which the operator's console lists this server (default the host name, if there is a pass)")
-	pass := addParsedFlag(cmd, "pass", "", fleet.ParsePass, "the secret `PASS` from the console, which lists this server as one of the operator's own")
+	pass := addParsedFlag(cmd, "pass", "", fleet.ParsePass, "the secret `PASS` from the console, which lists this server as one of the operator's own, and lets an origin stay behind it")
 	config := addConfigFlag(cmd)
 	waitForData := addWaitForDataFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {

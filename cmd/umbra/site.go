@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"umbra"
 	"umbra/internal/app/site"
 	"umbra/internal/base/secret"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -30,6 +32,7 @@ func newSiteCommand() *cobra.Command {
 	cmd.MarkFlagRequired("out")
 	gateway := addParsedFlag(cmd, "gateway", "", site.ParseGateway, "the `URL` of an HLS gateway, for browsers that cannot run umbra")
 	title := cmd.Flags().String("title", "", "the `TEXT` that chats and social networks show in the preview of a link to the page")
+	withShow := cmd.Flags().Bool("show", false, "also write the archived show as files, so that the web host carries the replay")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *out == "" {
 			return errors.New("--out needs a folder")
@@ -60,6 +63,12 @@ func newSiteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var shortfall error
+		if *withShow {
+			if cfg.Show, shortfall, err = writeShow(cmd, cfg.Link, *out); err != nil {
+				return err
+			}
+		}
 		files, err := site.Build(cmd.Context(), cfg, node)
 		if err == nil {
 			err = files.Write(*out)
@@ -67,7 +76,29 @@ func newSiteCommand() *cobra.Command {
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s and its files, %.2f MB compressed.\n", home, float64(files.CompressedSize())/1e6)
 		}
-		return err
+		return cmp.Or(err, shortfall)
 	}
 	return cmd
+}
+
+// writeShow writes the show beside the page. With a shortfall, the files play, but may not be the whole show.
+func writeShow(cmd *cobra.Command, link invite.Link, out string) (show *site.Show, shortfall, err error) {
+	client, err := new(archiveFlags).dial(cmd, link, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer client.Close()
+	folder := fmt.Sprintf("show-%.10x", []byte(link.Key))
+	hosted, err := client.WriteShow(cmd.Context(), identity.Key(link.Key), filepath.Join(out, folder))
+	if err != nil {
+		return nil, nil, fmt.Errorf("the show was not written: %w", err)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d seconds of the show, and %d in the small picture, %.1f MB in all.\n", hosted.Seconds-hosted.Lacking, hosted.Small, float64(hosted.Bytes)/1e6)
+	if shortfall = hosted.Doubt; hosted.Lacking > 0 {
+		shortfall = fmt.Errorf("no keeper gives %d of its seconds now", hosted.Lacking)
+	}
+	if shortfall != nil {
+		shortfall = fmt.Errorf("the files may not be the whole show, so run this again later: %w", shortfall)
+	}
+	return &site.Show{Folder: folder + "/", Lists: hosted.Lists, Headings: hosted.Headings}, shortfall, nil
 }

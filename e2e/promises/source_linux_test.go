@@ -76,12 +76,13 @@ func (w *world) runSource(origin *peer, began time.Duration, next func(s *source
 			off := s.off.Load()
 			// It may have connected before the origin printed a new token, which its operator then gives it.
 			printed := origin.token.Load()
-			if conn != nil && token != printed {
+			redials := conn != nil && token != printed // even if it is late, since the origin could not know of a chunk that it left out here
+			if redials {
 				conn.Close()
 				conn = nil
 				w.write(func(now time.Duration) { origin.unfed.set(now, true) })
 			}
-			if conn == nil && !off && w.now()-due < time.Second/2 {
+			if conn == nil && !off && (redials || w.now()-due < time.Second/2) {
 				conn, token = openSource(origin, printed), printed
 			}
 			if c := next(s, due, conn != nil && !off); conn != nil && (off || w.sendChunk(conn, origin, c) != nil) {

@@ -25,11 +25,12 @@ setInterval(() => looks.push({
   state: said("state"), lag: said("lag"), note: `${said("curtain-title")} ${said("curtain-detail")}`.trim(), quality: said("quality-notice"),
 }), LOOK_EVERY_MS);
 
-/** An order is steps with spaces between them: an element's id, a key, an address's fragment, or milliseconds to wait. */
+/** An order is steps with spaces between them: an element's id, "marker", a key, an address's fragment, or milliseconds to wait. */
 async function obey(order) {
   for (const step of order.split(" ")) {
     if (Number(step)) await new Promise((done) => setTimeout(done, step));
     else if (step.startsWith("#")) location.hash = step;
+    else if (step === "marker") document.querySelector("#chapters a").click();
     else if (step.startsWith("Arrow")) document.body.dispatchEvent(new KeyboardEvent("keydown", { key: step, bubbles: true }));
     else document.getElementById(step).click();
   }

@@ -79,12 +79,16 @@ type Config struct {
 	Transport *quic.Transport
 	// TCP, if set, carries pieces between peers that have fast lines.
 	TCP rpc.TCP
+	// Shelter is set for an origin that stays behind its servers.
+	Shelter rpc.Shelter
 	// Guest, if set, is served on the same port.
 	Guest *rpc.Guest
 	Key   ed25519.PrivateKey
 	Link  invite.Link
 	// Strangers, if set, returns addresses that have reached the socket since the last call, and that it had never written to.
 	Strangers func() []netip.Addr
+	// WroteTo, if set, is false only for addresses that the socket has never written to.
+	WroteTo func(netip.Addr) bool
 	// KeepBytes is a peer's pledge. With none it only browses.
 	KeepBytes int64
 	// FilesBeside is how many small files the data folder has outside the archive. They count towards the pledge.
@@ -118,9 +122,14 @@ type Config struct {
 	AlwaysOn   bool
 	Tick       time.Duration
 	BlockBytes int64
+	// DriveBytes, which only tests set, stands in for drive.Bytes.
+	DriveBytes func(folder string) (size, free int64, err error)
 }
 
-func (c Config) socket() rpc.QUIC {
+func (c Config) socket() rpc.Socket {
+	if c.Shelter != nil {
+		return rpc.Sheltered{Socket: rpc.QUIC{Transport: c.Transport, Guest: c.Guest}, Shelter: c.Shelter}
+	}
 	return rpc.QUIC{Transport: c.Transport, TCP: c.TCP, Guest: c.Guest}
 }
 
@@ -161,6 +170,8 @@ type Status struct {
 	Items    int64  `json:"items"`
 	Bytes    int64  `json:"bytes"`
 	CaughtUp bool   `json:"caught_up"`
+	// SavedBytes is by how much packing has shortened one copy of all that is stored.
+	SavedBytes int64 `json:"saved_bytes"`
 	// PushedBytes counts the pieces that it has sent as their source.
 	PushedBytes int64 `json:"pushed_bytes"`
 
@@ -173,7 +184,7 @@ func (s *Status) fill(node *membership.Node) {
 	items := node.Catalogue.ListedFiles() + node.Catalogue.Totals().Chunks
 	s.Link = linkWithKeepers(node.ArchiveLink())
 	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), items, node.Catalogue.ListedBytes(), node.Freshness.CaughtUp()
-	s.PushedBytes = node.Endpoint.Pushed()
+	s.SavedBytes, s.PushedBytes = node.Catalogue.Totals().SavedBytes, node.Endpoint.Pushed()
 }
 
 // pageTimeout is how long a page waits to be sure of a list, before it shows it with a warning.

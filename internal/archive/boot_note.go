@@ -30,6 +30,8 @@ func awakeNoteOf(cfg Config) bootNote { return noteFor("umbra awake note", cfg) 
 type Note interface {
 	Load() []byte
 	Write(data []byte) error
+	// Possible is false on a computer that can keep no such note.
+	Possible() bool
 }
 
 // SecretsNote returns a second note, in which an origin keeps its latest secrets.
@@ -76,6 +78,8 @@ func (m bootNote) open() *os.File {
 	}
 	return file
 }
+
+func (m bootNote) Possible() bool { return m.path != "" }
 
 // Load implements registrar.BootNote.
 func (m bootNote) Load() []byte {

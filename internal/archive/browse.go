@@ -11,6 +11,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/replays"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 )
@@ -24,6 +25,16 @@ type httpSource struct {
 	Fetcher *client.Fetcher
 	View    func(context.Context) (*client.View, error)
 	Link    func(context.Context) (invite.Link, error)
+	// Seconds is nil except at a keeper.
+	Seconds *replays.Folder
+}
+
+// held returns a chunk that the keeper has beside its shelves, or nil.
+func (s httpSource) held(name string) []byte {
+	if s.Seconds == nil {
+		return nil
+	}
+	return s.Seconds.Read(name)
 }
 
 type browser struct {

@@ -53,8 +53,12 @@ func headOf(it catalogue.Item) head {
 }
 
 // wholePage is page for a client that cannot be told of a doubt, so it refuses a list that may be short.
-// A client that syncs deletes and replaces files to match the list, so it gets only a current one.
+// A client that syncs deletes and replaces files to match the list, so it gets only a current one that is proven.
 func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Query) (*client.View, []catalogue.Item, catalogue.Page, error) {
+	if listsForMirror(r) {
+		archive.Remote.ProveViews(r.Context())
+		s.files.forgetIf(func(kept *client.View) bool { return kept.Coverage.Unproven && !kept.TriedProof })
+	}
 	view, items, page, err := s.page(r.Context(), archive, q)
 	switch {
 	case err != nil:
@@ -62,6 +66,8 @@ func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Que
 		err = client.ErrMayBeShort
 	case maySync(r) && !view.Coverage.Current:
 		err = fmt.Errorf("%w. A sync could delete newer files, so use 'umbra archive get' or wget", client.ErrNotCurrent)
+	case maySync(r) && view.Coverage.Unproven:
+		err = fmt.Errorf("%w. A sync could delete files, so use 'umbra archive get', or mirror from a keeper's own page", client.ErrTooLongToCheck)
 	}
 	return view, items, page, err
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,6 +30,7 @@ type shownSpan struct {
 	breaksFrom uint64 // the show's first chunk that is marked as a break, which the first release never did
 	report     catalogue.CoverageReport
 	notes      []chain.Note
+	doubts     client.Doubts
 }
 
 // spanOf picks the show before the span, so that every span has the same chunk under a number.
@@ -47,7 +47,7 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 		fetcher = nil
 	}
 	show, notes := showFor(r, all.items, s.pictures.Reader(ctx, fetcher, all.items))
-	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, notes: append(notes, all.doubts.Notes()...)}
+	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, doubts: all.doubts, notes: append(notes, all.doubts.Notes()...)}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
 	}
@@ -140,9 +140,10 @@ func (span shownSpan) replayOf(chunks []catalogue.Item, archive httpSource) play
 		if i < 0 {
 			return nil, errors.New("the archive has no such chunk")
 		}
-		var data bytes.Buffer
-		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
-		return data.Bytes(), err
+		if data := archive.held(chunks[i].Name); data != nil {
+			return data, nil
+		}
+		return loadSecond(ctx, archive, chunks, i)
 	}}
 	replay.Listed = append([]play.Entry{}, replayEntries(chunks)...) // an empty span lists nothing
 	return replay

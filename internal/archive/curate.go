@@ -50,7 +50,11 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}
 	switch {
 	case job.Close:
-		return r.Close(ctx, registrar.Closing{LastOrigin: job.LastOrigin, GiveUp: job.GiveUp})
+		err := r.Close(ctx, registrar.Closing{LastOrigin: job.LastOrigin, GiveUp: job.GiveUp})
+		if err == nil {
+			emit(station.AddEvent{Event: "closed", Unproven: r.Status().Unproven > 0, Untrusted: !r.NeedsTrusted()})
+		}
+		return err
 	case r.Closed():
 		return registrar.ErrClosed
 	case job.Mark != nil:

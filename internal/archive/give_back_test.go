@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"slices"
 	"testing"
 
 	"umbra/internal/archive/catalogue"
@@ -44,4 +45,36 @@ func TestTheOriginTakesBackOnlyLostChunksThatItHasSigned(t *testing.T) {
 		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq+2))
 	}
 	s.await("nothing counts as lost", func() bool { return lost() == 0 })
+}
+
+// The origin's disk shows nothing of the whole run, so it cannot count the chunks before the last.
+func TestTheOriginTakesBackARunWhoseStartItDoesNotKnow(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitViewers()
+	s.origin.stop()
+	s.origin.start()
+	s.origin.origin.Played(chunk.SliceHeader{Run: 7, Seq: 1000, Index: 9, Marks: chunk.Last})
+	s.await("the count", func() bool { return s.origin.origin.Status().Origin.ChunksLost == 1 })
+
+	viewer := s.newHost("viewer")
+	viewer.cfg.KeepBytes = 0
+	viewer.start()
+	played, sent := []uint64{700, 997, 998, 999, 1000}, 0
+	kept := func(seq uint64) *chunk.Chunk {
+		if !slices.Contains(played, seq) {
+			return nil
+		}
+		sent++
+		return chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: seq, Time: 1e18, Flags: chunk.Keyframe}, [][]byte{noise(1000)})
+	}
+	must(t, viewer.peer.GiveBack(t.Context(), kept))
+	if sent != len(played) {
+		t.Fatalf("the origin asks for %d of %d chunks", sent, len(played))
+	}
+	for _, seq := range played {
+		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq))
+	}
+	if must(t, viewer.peer.GiveBack(t.Context(), kept)); sent != len(played) {
+		t.Errorf("it asks for %d chunks again", sent-len(played))
+	}
 }

@@ -139,6 +139,38 @@ func TestARestartedOriginDropsWhatItSignedOffAirBeforeItMissedItsViewers(t *test
 	}
 }
 
+func TestAChunkThatOutwaitsAHoldIsNotArchivedIfAnEndIsHeardOfMeanwhile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	old := s.stopAndCopyOrigin()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.awaitAdmin(s.origin)
+	s.addThreeKeepers()
+	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Keyframe}, [][]byte{noise(1000)})
+	for _, h := range s.keepers[3:] {
+		h.peer.Chunk(c)
+	}
+	time.Sleep(10 * tick) // so that the committee has the new keepers; with absent ones, the chunk is set aside anyway
+	s.origin.origin.Chunk(c)
+	name := catalogue.ChunkName(7, 1)
+	s.await("the chunk is held", func() bool {
+		_, err := os.Stat(filepath.Join(old, archive.Folder, "spool", name))
+		return err == nil
+	})
+	s.origin.origin.OffAir(offair.Missed{Stretch: offair.Stretch{From: 1e18, To: unit.Never, Clock: 7}, Last: 1})
+	s.vouchNotClosed()
+	s.await("it is set aside", func() bool {
+		if _, archived := s.event(catalogue.Stream + "/" + name); archived {
+			t.Fatal("the chunk from off air is archived")
+		}
+		return s.origin.origin.Status().Origin.ChunksSetAside == 1
+	})
+}
+
 func TestAnOriginSetsAsideWhatItOnlyAssumesToBeFromOffAir(t *testing.T) { expectSetAside(t, 0, true) }
 
 // The show was ended at the other origin, while viewers played this one's seconds.

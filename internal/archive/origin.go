@@ -65,6 +65,7 @@ type Origin struct {
 	registrar atomic.Pointer[registrar.Registrar]
 	own       atomic.Pointer[httpSource]
 	records   recordQueue
+	small     madeSmall
 	curating  sync.Mutex
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
 	repeats   atomic.Int64           // see countRepeats
@@ -161,6 +162,7 @@ func (o *Origin) Run(ctx context.Context) error {
 		return nil
 	}
 	r.Trusted = o.cfg.Trusted
+	o.serveSmall(r.Node)
 	r.RoomShort, r.Losses, r.Mux.TurnedAway = o.cfg.RoomShort, o.uncounted, o.TurnedAway
 	o.dutyMu.Lock()
 	o.opened = r

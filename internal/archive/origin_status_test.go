@@ -97,3 +97,15 @@ func TestAnOriginBeyondASplitGivesItsCountsAsALowerBound(t *testing.T) {
 	cut.Store(false)
 	s.await("they are whole again", func() bool { return !isBound() && backup.origin.Status().Origin.FilesArchived == 1 })
 }
+
+func TestASnapshotGivesItsCountsAsALowerBoundUntilItIsVouchedFor(t *testing.T) {
+	s := newSwarm(t, 3).restoreAmongKeepersThatMissedAFile(rollBack)
+	isBound := func() bool { return s.origin.origin.Status().Origin.AtLeast }
+	for range 30 { // long enough for it to have read its keepers
+		if time.Sleep(tick); !isBound() {
+			t.Fatal("its count lacks a file, and passes for whole")
+		}
+	}
+	s.vouch()
+	s.await("its counts are whole", func() bool { return !isBound() })
+}

@@ -167,6 +167,58 @@ func TestAnAddAnswersForAnInterruptedOneIfItHasAllOfItsPaths(t *testing.T) {
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
 
+func TestAnAddAnswersForAFinishedOneWhoseLastWordWasLostThoughItsFilesAreGone(t *testing.T) {
+	for name, cutShortBefore := range map[string]bool{"its own debt": false, "a debt that it took up": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			s.awaitAdmin(s.origin)
+			east, card := s.authority(), frames(t, map[string][]byte{"1.png": noise(10)})
+			caller, err := archive.Dial(t.Context(), east.Link, east.Key, "")
+			must(t, err)
+			defer caller.Close()
+			job := station.AddJob{Telescope: east.Telescope, Paths: []string{card}, Receipt: t.TempDir() + "/receipt"}
+			// add asks for its entry once the origin has heard that the file is owed. No word that settles a debt arrives.
+			add := func(cutShort bool) error {
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				var asking atomic.Bool
+				var heard atomic.Int32
+				depositor := east.Depositor(caller.Remote)
+				report, register := depositor.ReportDebt, depositor.Register
+				depositor.ReportDebt = func(ctx context.Context, word rpc.Debt) error {
+					if word.State == rpc.Settled {
+						return context.DeadlineExceeded
+					}
+					err := report(ctx, word)
+					if err == nil && asking.Load() {
+						heard.Add(1)
+					}
+					return err
+				}
+				depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+					asking.Store(true)
+					for heard.Load() < 2 && t.Context().Err() == nil { // the first word may be from before the scan
+						time.Sleep(tick / 5)
+					}
+					if cutShort {
+						stop()
+						return rpc.RegisterReply{}, context.Canceled
+					}
+					return register(ctx, e)
+				}
+				return station.Add(ctx, job, east.Link, depositor, ignore)
+			}
+			if cutShortBefore && add(true) == nil {
+				t.Fatal("add succeeded")
+			}
+			must(t, add(false))
+			must(t, os.Rename(filepath.Join(card, "1.png"), filepath.Join(t.TempDir(), "1.png")))
+			job.Paths = append(job.Paths, frames(t, map[string][]byte{"2.png": noise(11)}))
+			s.await("it is closed", func() bool { return s.addAs(t.Context(), east, job, ignore) == nil && s.closeArchive() == nil })
+		})
+	}
+}
+
 func TestARestoredOriginConfirmsNoStationsWordUntilItHasTheKeepersNotes(t *testing.T) {
 	s := newSwarm(t, 3)
 	east := s.authority()

@@ -33,6 +33,7 @@ var ownFolders = map[string]*regexp.Regexp{
 	"halves":         fileNames(idName + `-` + idName + `-\d+-\d+`),
 	"incoming":       fileNames(idName),
 	"maybe-on-air":   fileNames(chunkFileName + `(\.owed)?`),
+	"replay":         fileNames(chunkFileName + `(\.small)?`),
 	"seal":           sealFileName,
 	"seal.new":       sealFileName,
 	"shelves":        fileNames(idName),

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
+	"umbra/internal/archive/replays"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/drive"
@@ -28,6 +29,9 @@ var errStarting = errors.New("the archive is still starting")
 // Peer is the archive as a viewer's or a keeper's process uses it. It does nothing until it has a pledge
 // of disk or gets a request.
 type Peer struct {
+	// WholeShow, if set before Run, makes a keeper fetch all of the show in both pictures, as far as its pledge has room to spare.
+	WholeShow bool
+
 	cfg     Config
 	handler http.Handler
 	pledge  keeper.Pledge
@@ -36,7 +40,9 @@ type Peer struct {
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
 	served  client.Served
-	tabs    *tabReplay
+	seats   *replays.Seats
+	screens atomic.Pointer[screening] // nil unless a keeper runs
+	watched watched
 	folder  *drive.Folder
 	drive   disk.Watch
 
@@ -57,7 +63,8 @@ func NewPeer(cfg Config) *Peer {
 		cfg.Spare = func() float64 { return 0 }
 	}
 	rpc.Prepare(cfg.Transport, cfg.Key)
-	p := &Peer{cfg: cfg, tabs: newTabReplay(), pledged: make(chan struct{}), retired: make(chan struct{})}
+	p := &Peer{cfg: cfg, pledged: make(chan struct{}), retired: make(chan struct{})}
+	p.seats = replays.NewSeats(func() unit.Rate { return unit.Rate(cfg.Spare() * float64(unit.Mbps)) })
 	p.folder = drive.Follow(string(folderIn(cfg.Dir)))
 	p.cfg.CheckDir = func() error { return p.checkInTurn(cfg.checkDir, p.folder.Check) }
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
@@ -77,6 +84,14 @@ func (p *Peer) Served() *client.Served { return &p.served }
 func (p *Peer) Chunk(c *chunk.Chunk) {
 	if p.pledge.Quota.Load() > 0 {
 		p.pledge.Chunk(c)
+		p.watched.add(chunk.Full, c, p.WholeShow)
+	}
+}
+
+// Small is Chunk for the small picture.
+func (p *Peer) Small(c *chunk.Chunk) {
+	if p.pledge.Quota.Load() > 0 {
+		p.watched.add(chunk.Small, c, true)
 	}
 }
 
@@ -128,7 +143,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 		node.FS = p.drive.On(drive.Guard(node.FS, sameFolder))
 		return keeper.Open(ctx, keeper.Config{
 			Config: node, Pledge: &p.pledge, Drive: &p.drive, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
-			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside, Strangers: p.cfg.Strangers,
+			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside, Strangers: p.cfg.Strangers, WroteTo: p.cfg.WroteTo,
 		})
 	})
 	if k == nil {
@@ -137,6 +152,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	k.Network.Learnt = p.KnownKeepers
 	own := ownSource(k.Node, k.Store())
 	own.Remote.Served = &p.served
+	own.Seconds = replays.OpenFolder(k.FS, cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()))
 	p.own.Store(&own)
 	if p.pledge.Limits().Off {
 		p.pause(ctx, k, sameFolder)
@@ -144,13 +160,16 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	return k.Run(ctx, func(ctx context.Context) {
+	screens := p.newScreening(k, own)
+	return k.Run(ctx, screens.run, func(ctx context.Context) {
 		p.keeper.Store(k)
+		p.screens.Store(screens)
+		defer p.screens.Store(nil)
 		for p.waitUnlessOff(ctx, k.Tick/3) {
 			if p.checkInTurn(sameFolder, p.cfg.checkDir) != nil || p.pledge.Limits().Off {
 				last := k.Status()
 				p.keeper.Store(nil)
-				p.servedBytes.Add(last.ServedBytes)
+				p.servedBytes.Add(last.ServedBytes + screens.served.Load())
 				p.repairedBytes.Add(last.RepairedBytes)
 				p.warn(keeper.Status{})
 				stop()
@@ -320,6 +339,11 @@ func (p *Peer) Status() Status {
 	case k != nil:
 		own = k.Status()
 		s.fill(k.Node)
+		if r := p.screens.Load(); r != nil {
+			own.Replay = r.status()
+			own.UsedBytes += own.Replay.Bytes
+			own.ServedBytes += r.served.Load()
+		}
 	case paused != nil:
 		s, own = *paused, *paused.Keeper
 	case quota > 0 || retiring:

@@ -47,6 +47,11 @@ func (o *Origin) AwaitEarlierKeeper(ctx context.Context, before time.Time) bool 
 	return o.awaitOpen(ctx) && o.registrar.Load().AwaitEarlierKeeper(ctx, before)
 }
 
+// AwaitKeeperOlderThan is the registrar's. It also waits for that to open.
+func (o *Origin) AwaitKeeperOlderThan(ctx context.Context, age time.Duration) bool {
+	return o.awaitOpen(ctx) && o.registrar.Load().AwaitKeeperOlderThan(ctx, age)
+}
+
 // HearViewers is the registrar's. It does nothing until that has opened.
 func (o *Origin) HearViewers(viewers []identity.ID) {
 	if r := o.registrar.Load(); r != nil {

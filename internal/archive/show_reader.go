@@ -29,7 +29,20 @@ func (s *ShowReader) Entries(r *http.Request) ([]play.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replayEntries(s.browser.availability.withoutUnavailable(r.Context(), archive, span.chunks)), nil
+	entries := replayEntries(s.browser.availability.withoutUnavailable(r.Context(), archive, span.chunks))
+	inDoubt, reopening := numbersOf(span.doubts.Kept), numbersOf(span.doubts.Reopening)
+	for i, e := range entries {
+		entries[i].MaybeOffAir, entries[i].AfterEnd = inDoubt[e.Seq], reopening[e.Seq]
+	}
+	return entries, nil
+}
+
+func numbersOf(chunks []catalogue.Item) map[uint64]bool {
+	numbers := map[uint64]bool{}
+	for _, it := range chunks {
+		numbers[it.Seq] = true
+	}
+	return numbers
 }
 
 // Chunk fetches and verifies a chunk that Entries has listed.

@@ -54,6 +54,10 @@ type host struct {
 	addr  *net.UDPAddr
 	wrap  func(net.PacketConn) net.PacketConn
 	stop  func()
+	// wholeShow makes a keeper a server.
+	wholeShow bool
+	// bridged is what a backup gives any gateway.
+	bridged *chunk.Chunk
 
 	origin *archive.Origin
 	peer   *archive.Peer
@@ -136,9 +140,11 @@ func (h *host) start() {
 		run = h.origin.Run
 	} else if h.cfg.Standby {
 		h.origin = archive.NewOrigin(h.cfg)
+		h.origin.ServeBridged(func(uint64) *chunk.Chunk { return h.bridged })
 		run = h.origin.Run
 	} else {
 		h.peer = archive.NewPeer(h.cfg)
+		h.peer.WholeShow = h.wholeShow
 		run = h.peer.Run
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -5,15 +5,48 @@ import (
 	"crypto/sha256"
 	"math"
 	"testing"
+	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/net/identity"
 )
+
+// A page's list has the dates that were signed, also where the origin's clock was later found to be an hour slow.
+func TestBlocksGoByTheDatesInAPagesList(t *testing.T) {
+	began := time.Date(2026, 8, 12, 15, 0, 0, 0, time.UTC)
+	var chunks []catalogue.Item
+	for seq := uint64(1); seq <= mostUndivided+1; seq++ {
+		file := catalogue.File{Name: catalogue.ChunkName(7, seq), Seq: seq, Time: began.Add(time.Duration(seq) * time.Second).UnixNano(), Facts: catalogue.ChunkFacts{Start: catalogue.Keyframe}}
+		it := (&catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}).Items()[0]
+		chunks = append(chunks, it.Redated(it.Time+int64(time.Hour)))
+	}
+	if blocks := blocksOf(chunks); len(blocks) != 3 || blocks[0].Number != began.UnixNano()/int64(blockLength) {
+		t.Errorf("the blocks are %+v", blocks)
+	}
+}
+
+func TestAWebHostsListOffersWhatNoKeeperHas(t *testing.T) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	var rows []archived.Row
+	for seq := uint64(1); seq <= 3; seq++ {
+		rows = append(rows, archived.Row{At: archived.PlaceOf(catalogue.ChunkName(7, seq), seq, int64(seq)*1e9), Available: seq == 2})
+	}
+	stretches, _ := archived.Stretches(rows, func(i int) ([]byte, error) {
+		file := catalogue.File{Name: rows[i].At.Name(), Seq: rows[i].At.Seq, Time: int64(rows[i].At.Time)}
+		return catalogue.Sign(key, catalogue.Position{Run: 1}, &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}), nil
+	})
+	survey := archived.NewSurvey(identity.KeyOf(key))
+	err := survey.Add("host", allAvailable(codec.Encode(archived.List{Stretches: stretches})))
+	if show := survey.Show(nil); err != nil || len(show) != 3 || !show[0].Available || !show[2].Available {
+		t.Errorf("the show is %+v: %v", show, err)
+	}
+}
 
 // A video that is shown twice can give the same bytes twice, and a station can add a copy of a chunk. All then share one shelf.
 func TestABrowserGetsAChunksOwnEntryThoughOthersShareItsShelf(t *testing.T) {

@@ -140,13 +140,15 @@ func TestChunksThatWaitAtTheOtherOriginAreNotForgotten(t *testing.T) {
 	for seq := range uint64(chunks) {
 		s.show(seq, noise(1000), nil)
 	}
-	backup := s.addBackup()
 	counts := func(h *host, waiting, lost int64) func() bool {
 		return func() bool {
 			status := h.origin.Status().Origin
 			return status.Surveyed && status.ChunksWaiting == waiting && status.ChunksLost == lost
 		}
 	}
+	// Reports can overtake each other, so one from while the chunks still came could be the last that the backup hears.
+	s.await("they all wait at the origin", counts(s.origin, chunks, 0))
+	backup := s.addBackup()
 	s.await("the backup counts them", counts(backup, chunks, 0))
 	s.origin.stop()
 	backup.stop()

@@ -34,6 +34,9 @@ const (
 // follow from its chunk alone, so all gateways of a broadcast agree, whenever they started and whatever they missed.
 // The hub's own playlist cannot do that, because it closes up the gaps that this viewer has had.
 type Gateway struct {
+	// Fetch, if it is set before Run, gives the full seconds of a bridge.
+	Fetch Fetch
+
 	hub     *Hub
 	name    string   // of the playlist, without its ending, and of the segments' folder
 	full    *Gateway // the full picture's, if this is the small one's
@@ -41,8 +44,15 @@ type Gateway struct {
 	mux     http.ServeMux
 	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
 	inTime  atomic.Pointer[period]    // the latest in which the origin's slices came in time
+	bridged atomic.Uint64             // the newest second that has come over a bridge
+	crossed chan struct{}             // has a token when that has changed
 
-	maker fileMaker // only Run uses it
+	firstBridged atomic.Uint64 // the oldest such second of that one's run
+
+	// Only Run uses these.
+	maker   fileMaker
+	played  *chunk.Chunk // the last, or nil once the next could not be fetched
+	fetched uint64       // the number after the last that was fetched
 }
 
 type period struct{ from, to time.Time }
@@ -67,7 +77,7 @@ type gatewayView struct {
 func NewGateway(hub *Hub) *Gateway { return newGateway(hub, fullVariant) }
 
 func newGateway(hub *Hub, name string) *Gateway {
-	g := &Gateway{hub: hub, name: name}
+	g := &Gateway{hub: hub, name: name, crossed: make(chan struct{}, 1)}
 	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
 	g.mux.HandleFunc("GET /"+name+".m3u8", g.servePlaylist)
 	g.mux.HandleFunc("GET /"+name+unbrokenEnding, g.servePlaylist)
@@ -88,20 +98,36 @@ func newGateway(hub *Hub, name string) *Gateway {
 
 // Run makes a segment of each chunk, until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
-	for at := beginning; g.hub.wait(ctx, at) == nil; {
-		e, _ := g.hub.read(&at)
-		old := g.current.Load()
-		next := *old
-		next.state, next.replaced = at.state[chunk.Full], make(chan struct{})
-		if e.whole().chunk != nil && e.picture == chunk.Full {
-			g.add(ctx, &next, e.chunk)
+	for at := beginning; g.hub.waitOr(ctx, at, g.crossed) == nil; {
+		e, isEvent := g.hub.read(&at)
+		c := e.whole().chunk
+		switch {
+		case !isEvent:
+			g.fetchBridged(ctx, nil)
+			continue
+		case c == nil || e.picture != chunk.Full || c.Seq < g.fetched:
+			c = nil
+		default:
+			g.fetchBridged(ctx, c)
 		}
-		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
-		next.catchingUp = (next.catchingUp || cameIn) && !(next.listsAll() && time.Since(next.added) < currentFor)
-		g.current.Store(&next)
-		close(old.replaced)
+		g.update(ctx, at.state[chunk.Full], c)
 	}
 	return nil
+}
+
+// update makes the next view. c may be nil.
+func (g *Gateway) update(ctx context.Context, state playout.State, c *chunk.Chunk) {
+	old := g.current.Load()
+	next := *old
+	next.state, next.replaced = state, make(chan struct{})
+	if c != nil {
+		g.played = c
+		g.add(ctx, &next, c)
+	}
+	cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
+	next.catchingUp = (next.catchingUp || cameIn) && !(next.listsAll() && time.Since(next.added) < currentFor)
+	g.current.Store(&next)
+	close(old.replaced)
 }
 
 func (g *Gateway) add(ctx context.Context, v *gatewayView, c *chunk.Chunk) {
@@ -309,6 +335,7 @@ func (g *Gateway) playlist(v *gatewayView, r *http.Request) (text []byte, varies
 		first.isBreak, first.uri, list.breaks = true, g.name+"/"+files[0].markedName(), list.breaks-1
 	}
 	list.ended, list.blocking = v.state == playout.Ended, false
+	list.late = !list.ended && time.Since(v.added) >= overdue && usesFFmpeg(userAgent) // it does no harm if a cache gives it to others
 	outage := !list.ended && v.outageTarget() > liveTarget
 	if outage && usesFFmpeg(userAgent) {
 		list.leastTarget = v.outageTarget()

@@ -59,6 +59,10 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		cache = &h.pageCache
 	}
 	view := cache.view()
+	if onlyWarms(r) {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
 	if err == nil && len(view.files) > 0 && !view.ended() && req.wanted > view.files.last().number+furthestAhead {
 		err = fmt.Errorf("_HLS_msn is too far ahead: the last segment is %d", view.files.last().number)
 	}

@@ -33,6 +33,7 @@ type event struct {
 	kind      string // record.State, record.Gap or record.Chunk
 	picture   chunk.Picture
 	state     playout.State
+	endUnsure bool   // as in record.Record. It is set only on the way to a reader.
 	from, to  uint64 // the numbers that a gap or a chunk accounts for
 	chunk     *chunk.Chunk
 	overlaps  bool      // the chunk begins with pictures that have been played
@@ -55,6 +56,11 @@ func (e event) passTo(chooser *mixer.Chooser) []mixer.Pick {
 // Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
 // use, and State, Gap and Chunk never wait for a client.
 type Hub struct {
+	players, pages watchers
+
+	// EndUnsure, if set before the first client comes, reports whether the show may be on air though the state is "ended".
+	EndUnsure func() bool
+
 	streams chan struct{} // one token for each response that maxStreams counts
 	// Each kind of client can have a different amount in hand, and so gets different chunks: HLS players, those of /live.ts, and the page.
 	cache, tsCache, pageCache segmentCache
@@ -141,10 +147,10 @@ func New() *Hub {
 // WriteTimeout: the handlers set their own deadlines.
 func (h *Hub) Register(mux *http.ServeMux) {
 	h.RegisterPlayed(mux)
-	mux.HandleFunc("GET /live.ts", h.counted(h.serveTS))
-	mux.HandleFunc("GET /live.m3u8", h.counted(h.servePlaylist))
-	mux.HandleFunc("GET /live/{file}", func(w http.ResponseWriter, r *http.Request) { h.hlsCacheFor(r).serveFile(w, r) })
-	mux.HandleFunc("GET /live/page/{file}", h.pageCache.serveFile)
+	mux.HandleFunc("GET /live.ts", h.players.note(h.counted(h.serveTS)))
+	mux.HandleFunc("GET /live.m3u8", h.notePlaylist(h.counted(h.servePlaylist)))
+	mux.HandleFunc("GET /live/{file}", h.players.note(func(w http.ResponseWriter, r *http.Request) { h.hlsCacheFor(r).serveFile(w, r) }))
+	mux.HandleFunc("GET /live/page/{file}", h.pages.note(h.pageCache.serveFile))
 }
 
 func (h *Hub) hlsCacheFor(r *http.Request) *segmentCache {
@@ -156,7 +162,7 @@ func (h *Hub) hlsCacheFor(r *http.Request) *segmentCache {
 
 // RegisterPlayed adds /played alone.
 func (h *Hub) RegisterPlayed(mux *http.ServeMux) {
-	mux.HandleFunc("GET /played", h.counted(h.servePlayed))
+	mux.HandleFunc("GET /played", h.players.note(h.counted(h.servePlayed)))
 }
 
 // State reports the viewer's state. Repeating the present one does nothing.
@@ -242,15 +248,19 @@ func (h *Hub) add(e event) {
 	h.events = append(h.events, e)
 	h.newest.pass(e)
 	for len(h.events) > keptEvents || h.chunks > keptChunks || h.bytes > keptBytes && h.chunks > 1 {
-		old := h.events[0]
-		if old.chunk != nil {
-			h.chunks, h.bytes = h.chunks-1, h.bytes-int(old.chunk.Size)
-		}
-		h.oldest.pass(old)
-		h.events[0] = event{}
-		h.events = h.events[1:]
+		h.dropOldest()
 	}
 	h.wake()
+}
+
+func (h *Hub) dropOldest() {
+	old := h.events[0]
+	if old.chunk != nil {
+		h.chunks, h.bytes = h.chunks-1, h.bytes-int(old.chunk.Size)
+	}
+	h.oldest.pass(old)
+	h.events[0] = event{}
+	h.events = h.events[1:]
 }
 
 // joinedTo returns the number of the chunk whose pictures a new one is proven to go on from, if numbers are left out between them with no gap.
@@ -305,7 +315,10 @@ func (h *Hub) read(p *position) (event, bool) {
 }
 
 // wait returns nil once there is an event after p.
-func (h *Hub) wait(ctx context.Context, p position) error {
+func (h *Hub) wait(ctx context.Context, p position) error { return h.waitOr(ctx, p, nil) }
+
+// waitOr is wait that also returns nil when other has something.
+func (h *Hub) waitOr(ctx context.Context, p position, other <-chan struct{}) error {
 	h.mu.Lock()
 	if h.changed == nil {
 		h.changed = make(chan struct{})
@@ -320,7 +333,9 @@ func (h *Hub) wait(ctx context.Context, p position) error {
 	}
 	select {
 	case <-changed:
-		return h.wait(ctx, p)
+		return h.waitOr(ctx, p, other)
+	case <-other:
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -1,12 +1,14 @@
 package play
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,6 +92,20 @@ one
 	}
 	if status := s.Status(); status.Gaps != 1 || status.LastGapFrom != 41 || status.LastGapTo != 42 {
 		t.Errorf("status %+v", status)
+	}
+}
+
+func TestPlayedSaysWhenAnEndIsNoLongerSure(t *testing.T) {
+	s, unsure := serve(t), new(atomic.Bool)
+	s.EndUnsure = unsure.Load
+	s.State(playout.Ended)
+	lines := bufio.NewReader(s.open("/played").Body)
+	const sure, doubted = `{"event":"state","state":"ended","picture":"full"}`, `{"event":"state","state":"ended","picture":"full","end_unsure":true}`
+	for _, want := range []string{sure, doubted, sure} {
+		if got, err := lines.ReadString('\n'); got != want+"\n" {
+			t.Fatalf("got %q (%v), want %s", got, err, want)
+		}
+		unsure.Store(want == sure)
 	}
 }
 

@@ -93,6 +93,26 @@ func TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache(t *testing.T) {
 	knownbug.Open(t, "Behind a cache, ffmpeg 6 quits HLS with 0 when the encoder restarts or the backup takes over.", seen)
 }
 
+// ffmpeg prints each comment of a playlist.
+func TestAPlaylistThatMayEndFFmpeg6SaysThatTheShowGoesOn(t *testing.T) {
+	data := second(t, 1, true, func(c *media.Content) { c.Break = true })
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		says := func() bool {
+			synctest.Wait()
+			return strings.Contains(asFFmpeg(g, "/live.m3u8", true).Body.String(), "\n# The show has not ended")
+		}
+		if h.Chunk(chunkOf(1, data)); says() {
+			t.Error("it says so while segments come")
+		}
+		if time.Sleep(overdue); !says() {
+			t.Error("it does not say so when the next segment is late")
+		}
+		if h.State(playout.Ended); says() {
+			t.Error("it says so after the end")
+		}
+	})
+}
+
 // One player records, and has the old playlist's end at once. The other reads at playing speed, and fetches it seconds later.
 func TestAnotherPlayerDoesNotMakeFFmpeg6QuitAtATakeover(t *testing.T) {
 	chunks := takenOver(t)

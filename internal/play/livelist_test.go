@@ -46,7 +46,7 @@ type playlistChecker struct {
 func parsePlaylist(text string) (target, first int, listed []listedSegment, total, start float64) {
 	var next listedSegment
 	start = math.NaN()
-	for _, line := range strings.Fields(text) {
+	for _, line := range strings.Fields(strings.Replace(text, lateComment, "", 1)) {
 		switch tag, value, _ := strings.Cut(line, ":"); tag {
 		case "#EXT-X-TARGETDURATION":
 			target, _ = strconv.Atoi(value)

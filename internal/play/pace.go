@@ -20,6 +20,8 @@ const (
 	catchUpChunks = 3
 	// treeLateAfter is how long a reader leaves it to the tree to say that the viewer is behind.
 	treeLateAfter = 100 * time.Millisecond
+	// endCheckEvery is how often a reader that was told of an end learns whether that is still sure.
+	endCheckEvery = 500 * time.Millisecond
 )
 
 // readerPace turns the viewer's state into that of one reader of /played, which
@@ -27,6 +29,7 @@ const (
 type readerPace struct {
 	viewer    playout.State
 	told      playout.State
+	endUnsure bool      // as last told
 	toCatch   int       // prompt chunks still needed to count as live
 	liveUntil time.Time // of the last event
 }
@@ -41,6 +44,9 @@ func firstOverdue(paces *[chunk.Pictures]readerPace) time.Time {
 	first := time.Now().Add(time.Hour)
 	for _, p := range paces {
 		if at, known := p.overdueAt(); known && p.told == playout.Live && at.Before(first) {
+			first = at
+		}
+		if at := time.Now().Add(endCheckEvery); p.told == playout.Ended && at.Before(first) {
 			first = at
 		}
 	}
@@ -67,8 +73,9 @@ func (p *readerPace) recordsFor(e event, now time.Time) (records []event) {
 	if at, known := p.overdueAt(); state == playout.Live && p.toCatch > 0 || known && !now.Before(at) {
 		state = playout.Behind
 	}
-	if state != p.told {
-		p.told, records = state, append(records, event{kind: record.State, picture: e.picture, state: state})
+	if state != p.told || e.kind == record.State && e.endUnsure != p.endUnsure {
+		p.told, p.endUnsure = state, e.endUnsure
+		records = append(records, event{kind: record.State, picture: e.picture, state: state, endUnsure: e.endUnsure})
 	}
 	if e.kind != record.State {
 		records = append(records, e)

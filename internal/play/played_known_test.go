@@ -76,3 +76,26 @@ func TestPlayedSaysBehindThoughTheTreeIsBusy(t *testing.T) {
 		}
 	}
 }
+
+// The first origin cuts to a telescope whose pictures come seconds late, and fails. The backup goes on from that chunk's date, with the earlier telescope.
+func TestPlayedRepeatsNoSecondAtATakeoverAfterACutToALateTelescope(t *testing.T) {
+	late, again := second(t, 5, true, func(c *media.Content) { c.Break = true }), second(t, 2, true)
+	var chunks []*chunk.Chunk
+	for i, data := range [][]byte{second(t, 1, true), again, second(t, 3, true), late} {
+		chunks = append(chunks, chunkOf(chunk.Number(1, uint32(11+i)), data))
+	}
+	taken := chunkOf(chunk.Number(2, 15), again)
+	chunks[3].Time, taken.Time = chunks[0].Time, chunks[1].Time
+	played := playedDuring(t, func(h *Hub) {
+		for _, c := range chunks {
+			h.Chunk(c)
+		}
+		h.Gap(chunks[3].Seq+1, taken.Seq-1)
+		h.Chunk(taken)
+	})
+	var seen error
+	if times := bytes.Count(played, again); times > 1 {
+		seen = fmt.Errorf("/played has one second %d times", times)
+	}
+	knownbug.Open(t, "If the backup takes over just after a cut to a telescope that is seconds late, viewers can see those seconds of the earlier telescope again.", seen)
+}

@@ -24,6 +24,8 @@ type playlist struct {
 	items    []item
 	// leastTarget raises the target duration.
 	leastTarget time.Duration
+	// late says that the next segment is overdue.
+	late bool
 }
 
 type item struct {
@@ -36,6 +38,9 @@ type item struct {
 }
 
 const playlistType, playlistStart = "application/vnd.apple.mpegurl", "#EXTM3U\n"
+
+// lateComment is for the user of ffmpeg 6, which prints it. Behind a cache, nothing can keep that version from exiting with 0 as if the show were over.
+const lateComment = "# The show has not ended, and its next segment is late. If ffmpeg quits now, run it again with -max_reload 1000.\n"
 
 func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
 	serveBytes(w, r, playlistType, noCaching, p.text())
@@ -54,6 +59,9 @@ func (p playlist) text() []byte {
 	}
 	var b bytes.Buffer
 	fmt.Fprintf(&b, playlistStart+"#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%d\n", target/time.Second)
+	if p.late {
+		b.WriteString(lateComment)
+	}
 	if p.blocking {
 		b.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
 	}

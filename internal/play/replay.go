@@ -36,6 +36,8 @@ type Entry struct {
 	Late     bool // a sender brought it afterwards
 	// Rejoins says that it is a sender's next second after the entry before, though its number is not the next.
 	Rejoins bool
+	// AfterEnd and MaybeOffAir are as in archived.Row. The replay does not use them.
+	AfterEnd, MaybeOffAir bool
 
 	cut bool // at a keyframe inside it
 }
@@ -59,11 +61,12 @@ type Replay struct {
 	indexes map[uint64]int // in Entries, by Seq
 	// joined reports whether one run's chunk goes on from the last picture of another's.
 	joined func(last, next uint64) bool
+	// meet reports whether a chunk between two others shows that the next begins just where the last ends.
+	meet func(last, between, next uint64) bool
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	rp.read = map[uint64]media.Content{}
-	rp.joined = rp.joinFinder(r.Context())
+	rp = rp.reading(r.Context())
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return

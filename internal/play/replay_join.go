@@ -24,10 +24,17 @@ func (rp Replay) changesRun(i int) bool {
 // maxStrays is how many of a run's first chunks are read in search of one that joins.
 const maxStrays = 3
 
-// withoutStrays leaves out the first chunks of a run if a later one is the first that can be decoded. It looks at the runs that begin between two entries.
+// withoutStrays leaves out the first chunks of a run if a later one is the first that can be decoded, and a lone chunk that adds nothing between two others.
+// It looks at the runs that begin between two entries.
 func (rp Replay) withoutStrays(from, to int) Replay {
 	for i := min(to, len(rp.Entries)-1); i > from; i-- {
-		if !rp.changesRun(i) || rp.Entries[i].Keyframe || rp.follows(i) {
+		if !rp.changesRun(i) || rp.Entries[i].Keyframe {
+			continue
+		}
+		if rp.follows(i) {
+			if rp.addsNothing(i) {
+				rp.Entries = slices.Concat(rp.Entries[:i], rp.Entries[i+1:])
+			}
 			continue
 		}
 		later := rp.Entries[i+1 : min(i+1+maxStrays, len(rp.Entries))]
@@ -35,6 +42,15 @@ func (rp Replay) withoutStrays(from, to int) Replay {
 		rp.Entries = slices.Concat(rp.Entries[:i], rp.Entries[i+strays:])
 	}
 	return rp
+}
+
+// addsNothing reports whether entry i is a lone chunk of its run, whose pictures are all in the entries beside it.
+func (rp Replay) addsNothing(i int) bool {
+	if i == 0 || !rp.changesRun(i) || !rp.changesRun(i+1) {
+		return false
+	}
+	last, own, next := rp.Entries[i-1], rp.Entries[i], rp.Entries[i+1]
+	return !own.Keyframe && next.Keyframe && rp.meet(last.Seq, own.Seq, next.Seq)
 }
 
 // around returns the replay without the strays that a chunk's segment would meet, and that chunk's index.
@@ -45,7 +61,7 @@ func (rp Replay) around(seq uint64) (_ Replay, i int, found bool) {
 	for key > 0 && !rp.Entries[key].Keyframe {
 		key--
 	}
-	rp = rp.withoutStrays(key, i+1)
+	rp = rp.withoutStrays(max(0, key-2), i+1)
 	i = slices.IndexFunc(rp.Entries, isChunk)
 	return rp, max(0, i), i >= 0
 }
@@ -56,6 +72,24 @@ func (rp Replay) hasOwnKeyframe(i int) bool {
 		i--
 	}
 	return rp.Entries[i].Keyframe
+}
+
+// reading prepares the replay for one request.
+func (rp Replay) reading(ctx context.Context) Replay {
+	rp.read = map[uint64]media.Content{}
+	rp.joined = rp.joinFinder(ctx)
+	rp.meet = func(last, between, next uint64) bool {
+		if !rp.joined(last, between) {
+			return false
+		}
+		c := rp.read[between]
+		if rest, _, _ := goOnFrom(rp.read[last], c); rest.Video[0].IDR {
+			after, err := rp.content(ctx, next)
+			return err == nil && len(rest.Video) < len(c.Video) && after.BeginsWithin(c.Video) == len(c.Video)-len(rest.Video)
+		}
+		return false
+	}
+	return rp
 }
 
 // joinFinder returns Replay.joined. A chunk that cannot be fetched is tried only once, and joins nothing.
@@ -135,12 +169,14 @@ func (rp Replay) decodable() []bool {
 	return can
 }
 
-// Playable returns the numbers of the chunks that the playlist has. It leaves out the other listed ones for want of a keyframe.
+// Playable returns the numbers of the chunks whose pictures the playlist has. It leaves out the other listed ones for want of a keyframe.
 func (rp Replay) Playable(ctx context.Context) map[uint64]bool {
-	rp.read = map[uint64]media.Content{}
-	rp.joined = rp.joinFinder(ctx)
-	rp = rp.withoutStrays(0, len(rp.Entries)).listed("").withInnerKeyframes(ctx)
+	rp = rp.reading(ctx)
 	playable := map[uint64]bool{}
+	for i, e := range rp.Entries {
+		playable[e.Seq] = rp.addsNothing(i)
+	}
+	rp = rp.withoutStrays(0, len(rp.Entries)).listed("").withInnerKeyframes(ctx)
 	for i, can := range rp.decodable() {
 		playable[rp.Entries[i].Seq] = can
 	}

@@ -62,12 +62,15 @@ func (r *segmentCache) view() view {
 	for {
 		before := r.current.at.index
 		e, ok := r.hub.read(&r.current.at)
-		if !ok {
-			return r.current
+		if ok {
+			before++
 		}
-		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
+		if r.current.at.index > before { // the hub has let events go: what we have is stale
 			r.current.segments, r.current.files, r.current.lapsed = nil, nil, r.current.lapsed.with(r.current.files)
 			r.delay = playerDelay{}
+		}
+		if !ok {
+			return r.current
 		}
 		r.take(e)
 		if state := r.current.at.playerState(); r.last != nil && (state == playout.Behind || state == playout.SourceIdle) {

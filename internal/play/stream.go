@@ -14,6 +14,7 @@ import (
 	"umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/playout"
 )
 
 const (
@@ -65,6 +66,7 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 		if e.picture != chunk.Full && asked != "all" {
 			return nil
 		}
+		e.endUnsure = e.state == playout.Ended && h.EndUnsure != nil && h.EndUnsure()
 		for _, next := range paces[e.picture].recordsFor(e, time.Now()) {
 			if err := out.send(func() error { return next.write(out) }); err != nil {
 				return err
@@ -93,6 +95,9 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 func (e event) write(w io.Writer) error {
 	switch e.kind {
 	case record.State:
+		if e.endUnsure {
+			return record.WriteUnsureEnd(w, e.picture)
+		}
 		return record.WriteState(w, e.picture, string(e.state))
 	case record.Gap:
 		return record.WriteGap(w, e.picture, e.from, e.to)

@@ -9,6 +9,7 @@
 //	census      how many people are watching, behind or queued
 //	promotion   which peers should move up
 //	measure     a viewer's upload
+//	timeshift   the past, from other peers
 //	local       what the parts share
 //
 // All of it is a pure state machine. Packets and the time go in, and calls to an Env and the next
@@ -27,6 +28,8 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/timeshift"
 	"umbra/internal/tuning"
 )
 
@@ -79,6 +82,10 @@ type Config struct {
 	Entries []netip.AddrPort
 	// AtHome, if it is set, reports whether a host is on one of the computer's own networks. Peers may not steer the node there.
 	AtHome func(host netip.Addr) bool
+	// Shelter is set for an origin that stays behind its servers.
+	Shelter local.Shelter
+	// Shelters, if it is set, gives the budget with which such an origin has called this server, or zero. The server then belongs right below the origin, in both trees.
+	Shelters func() unit.Rate
 	// Carrier is nil if the datagrams go only over UDP.
 	Carrier conn.Carrier
 	// Verifier checks against the broadcast's key, for that picture.
@@ -111,8 +118,14 @@ type ViewerConfig struct {
 	ShowsNotes bool
 	// Waited is how long the user had waited before the viewer could start, as for a page's download. It says "queued" that much sooner.
 	Waited time.Duration
-	// Leaf says that the viewer never relays, as on a phone or a metered line.
+	// Leaf says that the viewer never relays, whatever it is told later.
 	Leaf bool
+	// Phone says that the viewer relays only while SetRelaying lets it, and then feeds only leaves.
+	Phone bool
+	// Past, if it is set, has the viewer pass on the past and get it from others. Only the full picture's node is given it.
+	Past *timeshift.Config
+	// OnlyReplays says that the viewer is here for the past alone. It takes no place in either tree, and is not counted among those who watch.
+	OnlyReplays bool
 	// Line identifies the machine's internet connection, among others that share its public address.
 	Line wire.Line
 }
@@ -129,6 +142,8 @@ type OriginConfig struct {
 	Rate unit.Rate
 	// SmallRate is the small picture's rate, or zero if there is none. It gives a picture to viewers who must wait.
 	SmallRate unit.Rate
+	// NamesServers says that the link names entry peers.
+	NamesServers bool
 	// Began is when the key was made, on the same clock.
 	Began unit.Instant
 	// Restarted is false only when the key was made just now. Otherwise the origin

@@ -15,7 +15,7 @@ type IndoorsStatus = building.Status
 
 // enterBuilding gives the full picture's node the process's screen, if its carrier can make local paths. A counterpart enters the same one.
 func (v *Viewer) enterBuilding(now unit.Instant, cfg ViewerConfig) {
-	if lan, ok := cfg.Carrier.(conn.LAN); ok && cfg.Picture == chunk.Full {
+	if lan, ok := cfg.Carrier.(conn.LAN); ok && cfg.Picture == chunk.Full && !v.node.Hidden() {
 		v.screen = building.NewScreen(now, building.Config{Node: &v.node, LAN: lan, Seed: cfg.Seed, Leaf: cfg.Leaf, Server: cfg.Upload != 0})
 	}
 	v.feeder = v.up.Enter(v.screen)

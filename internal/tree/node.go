@@ -46,6 +46,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		return
 	}
 	*n = local.Node{ID: cfg.Self, Broadcast: cfg.Broadcast, Tuning: cfg.Tuning, Limits: limits, Permits: permit.NewIssuer(cfg.Seed), Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	n.Shelter, n.Shelters = cfg.Shelter, cfg.Shelters
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
 	}
@@ -90,6 +91,7 @@ func (r *relay) serve(store *playout.Store, source downstream.Source) {
 func (r *relay) beginRound(now unit.Instant) {
 	r.node.Store.Trim()
 	r.node.Conns.Expire(now)
+	r.node.NoteOriginsCall()
 	r.down.Round(now)
 }
 
@@ -99,12 +101,17 @@ func (r *relay) quit(by unit.Instant) {
 	r.node.Conns.RefuseDials()
 }
 
-// advanceQuit closes every connection once the children have gone, or have had their time.
+// leavesNow reports whether the node is quitting, and its children have gone or have had their time.
+func (r *relay) leavesNow(now unit.Instant) bool {
+	return r.node.Quitting && (r.down.Children.Len()+r.feeder.Len() == 0 || now >= r.quitBy)
+}
+
+// advanceQuit closes every connection once the node leaves.
 func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 	if !r.node.Quitting {
 		return unit.Never
 	}
-	if r.down.Children.Len()+r.feeder.Len() > 0 && now < r.quitBy {
+	if !r.leavesNow(now) {
 		return r.quitBy
 	}
 	for c := range r.node.Conns.All() {

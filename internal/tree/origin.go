@@ -32,6 +32,8 @@ type Origin struct {
 	kept     wire.Kept // for that picture
 	store    playout.Store
 	notes    *chunk.Slice // the newest that holds the operator's notes
+	outage   outage
+	recovery recovery
 	gate     *admission.Gate
 	outdated outdatedPeers
 	proofs   unit.Bucket
@@ -47,7 +49,10 @@ type Origin struct {
 	signed            uint64                      // the newest chunk
 	named             []netip.AddrPort            // the keepers that bulletins name at present
 	pair              func() *wire.Pair           // set by a Broadcaster
+	partner           func() identity.ID          // likewise
 	endUnsure         func(now unit.Instant) bool // likewise
+	apart             func(now unit.Instant) bool // likewise
+	expected          func(now unit.Instant) int  // likewise
 	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
 	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
@@ -79,7 +84,7 @@ func newRoot(now unit.Instant, cfg OriginConfig, env Env, r *relay, signer chunk
 	}
 	o.down.Children.IssueTickets(permit.NewTickets(cfg.Key))
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
-	o.admitter.Gate = o.gate
+	o.admitter.Gate, o.admitter.NamesServers, n.HasServers = o.gate, cfg.NamesServers, cfg.NamesServers
 	return o
 }
 
@@ -96,6 +101,7 @@ func (o *Origin) release(s *chunk.Slice) {
 
 // newOrigin makes r the root. A run that takes over has a plan, and may keep the last one's clock, which run then names.
 func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64, plan *slicer.Succession) *Origin {
+	fullCrowd := r.node.Position.Audience >= tuning.SmallAudience && r.node.Bulletins.Newest.Tight != 0 // as the last run told it
 	o := newRoot(now, cfg, env, r, chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn})
 	n, seed := &o.node, o.run
 	o.run, o.small = cmp.Or(run, seed), cfg.SmallRate != 0
@@ -115,7 +121,11 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 			}
 		},
 	})
-	o.stream = o.Slicer
+	o.stream, o.outage.wokeAt = o.Slicer, now
+	if plan != nil && fullCrowd {
+		o.tookOver(now)
+		o.inherit(now, plan)
+	}
 	return o
 }
 
@@ -172,6 +182,9 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 			o.admitter.Hold.Told(now)
 			o.judgeHold(now)
 		}
+		if o.recovery.hold.Told(m.Needy); m.Needy&^o.recovery.needy != 0 {
+			o.judgeHold(now)
+		}
 		o.census.ReceiveAsk(now, m)
 	}
 	switch {
@@ -212,7 +225,7 @@ func (o *Origin) judgeHold(now unit.Instant) {
 		short = false
 		o.admitter.Hold.ForgetShortage()
 	}
-	if o.admitter.Hold.Judge(now, short, cmp.Or(o.watching, o.node.Position.Audience)) {
+	if changed := o.judgeNeedy(now); o.admitter.Hold.Judge(now, short, cmp.Or(o.watching, o.node.Position.Audience)) || changed {
 		o.signBulletin(now)
 		o.down.PositionChanged(now)
 	}
@@ -260,15 +273,16 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
-		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.admitter.Hold.On(),
+		Watching: o.audience(now), Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.admitter.Hold.On(), Needy: o.recovery.needy, Delay: o.delay(now),
 		Surplus: o.gate.Surplus, Enough: o.gate.Enough, EndUnsure: o.stream.Ended() && o.endUnsure != nil && o.endUnsure(now),
+		Apart: o.apart != nil && o.apart(now),
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Enough == o.gate.Enough && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.admitter.Hold.On() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Enough == o.gate.Enough && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.admitter.Hold.On() && last.Needy == o.recovery.needy {
 		return
 	}
 	o.signNewBulletin(now)
@@ -302,6 +316,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 	n := &o.node
 	next := min(o.stream.Advance(now), o.down.Send(now))
 	if n.Rounds.Wake(now) {
+		o.steerBridge(now)
 		o.beginRound(now)
 		o.down.Subtree.Update(now, wire.Totals{})
 		o.down.Subtree.Promote(now, nil)
@@ -332,7 +347,12 @@ func (*Origin) Mapped(unit.Instant, netip.AddrPort) {}
 func (*Origin) Parent() identity.ID { return identity.ID{} }
 
 // SpareRate implements Node.
-func (o *Origin) SpareRate() unit.Rate { return o.down.ArchiveShare(o.node.Uplink.Capacity()) }
+func (o *Origin) SpareRate() unit.Rate {
+	if o.outage.lentAt != 0 {
+		return o.node.Uplink.Capacity().Times(tuning.ArchiveFill)
+	}
+	return o.down.ArchiveShare(o.node.Uplink.Capacity())
+}
 
 // SetArchiving says whether seconds that wait on the origin's disk are being sent to keepers. They then get upload that no child needs.
 // If the archive keeps up with the new seconds, a slot is kept for those that wait. If it does not, a joiner may be the keeper that it lacks.

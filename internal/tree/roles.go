@@ -34,16 +34,23 @@ type Lead struct {
 	Reached bool
 	// Pair returns what the next bulletin says of the two origins.
 	Pair func() *wire.Pair
+	// Partner returns the other origin's name, or zero.
+	Partner func() identity.ID
 	// EndUnsure reports whether the other origin may have the show on air, though it has ended here.
 	EndUnsure func(now unit.Instant) bool
+	// Apart reports whether the show may have been ended at the other origin, unknown to this one.
+	Apart func(now unit.Instant) bool
 	// Shown takes the verified header of the newest slice that an asker has.
 	Shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
+	// Expected returns the audience that the operator wants room for now, or zero.
+	Expected func(now unit.Instant) int
 }
 
 // Act makes the node the root.
 func (r *Roles) Act(now unit.Instant, cfg OriginConfig, env Env, lead Lead) *Origin {
 	o := newOrigin(now, cfg, env, &r.relay, lead.Run, lead.Plan)
-	o.reached, o.pair, o.shown, o.endUnsure = lead.Reached, lead.Pair, lead.Shown, lead.EndUnsure
+	o.reached, o.pair, o.shown, o.endUnsure, o.apart = lead.Reached, lead.Pair, lead.Shown, lead.EndUnsure, lead.Apart
+	o.expected, o.partner = lead.Expected, lead.Partner
 	return o
 }
 

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"net/netip"
@@ -37,9 +38,12 @@ func (o *Origin) NewSmallRoot(now unit.Instant, cfg OriginConfig, env Env) *Smal
 	seed := sha256.Sum256(append([]byte("umbra small tickets"), cfg.Key.Seed()...))
 	cfg.Key = ed25519.NewKeyFromSeed(seed[:])
 	root := newRoot(now, cfg, env, new(relay), signer)
-	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release})
-	root.run, root.stream, root.pair, root.endUnsure = o.run, mirrored{mirror, root, o}, o.pairForSmall, o.endUnsure
+	mirror := slicer.NewMirror(slicer.MirrorConfig{Signer: signer, Rate: cfg.Rate, SliceSize: root.sliceSize(), Notes: o.shownNotes, OnSlice: root.release, OnChunk: o.Slicer.KeepSmall})
+	root.run, root.stream, root.pair, root.endUnsure, root.apart = o.run, mirrored{mirror, root, o}, o.pairForSmall, o.endUnsure, o.apart
 	root.pairWith(o.relay)
+	if o.recovery.small = &root.recovery; now < o.node.Position.CalmUntil && o.recovery.lateAt != 0 {
+		root.tookOver(o.recovery.lateAt)
+	}
 	o.counterpartCensus, root.counterpartCensus = &root.census, &o.census
 	o.census.ShareOutages(&root.census)
 	limits := local.OriginLimits
@@ -89,10 +93,20 @@ func (r *SmallRoot) SetRate(rate unit.Rate) {
 func (r *SmallRoot) steer(now unit.Instant) {
 	var kept wire.Kept
 	if r.full.small {
+		r.reserve.Awaited = r.full.awaited(now)
 		kept = r.reserve.Round(min(now.Sub(r.steeredAt), time.Second), r.full.counted(), r.own.counted())
 	}
 	r.own.kept, r.full.kept, r.steeredAt = kept, kept, now
 	r.full.node.Allot(&wire.SignedBulletin{Bulletin: wire.Bulletin{Run: r.full.run, Time: now}, Kept: kept})
+}
+
+// awaited returns how many of the people whom the operator expects have no picture yet.
+func (o *Origin) awaited(now unit.Instant) int {
+	if o.expected == nil {
+		return 0
+	}
+	present := cmp.Or(o.Watchers(now), &wire.People{Watching: o.node.Crowd()})
+	return max(0, o.expected(now)-int(present.Watching+present.Behind))
 }
 
 func (o *Origin) counted() *reserve.Tree {
@@ -158,6 +172,7 @@ func (v *Viewer) NewCounterpart(now unit.Instant, cfg ViewerConfig, env Env) *Vi
 	small.pairWith(v.relay)
 	small.feeder = small.up.Enter(v.screen)
 	small.up.Pair(&v.up)
+	v.sharePast(small)
 	small.unpaired = func() { v.up.Meter.SetCounterpart(nil) }
 	return small
 }
@@ -178,7 +193,7 @@ func (r *relay) unpair() {
 // OwesSmall reports whether the small picture's tree needs some of the upload of v, which is in the full one's.
 // The head of a large branch also owes that tree's waiters its spare permits.
 func (v *Viewer) OwesSmall() bool {
-	return v.node.OwesSmall() || v.down.Subtree.Totals().Size >= 2*tuning.LiftingSubtree && v.node.Closed().Has(wire.OverIPv4)
+	return v.node.OwesSmall() || v.node.BelongsAtTop() || v.down.Subtree.Totals().Size >= 2*tuning.LiftingSubtree && v.node.Closed().Has(wire.OverIPv4)
 }
 
 // OwesSmallIndoors reports whether a screen that v feeds in its building needs the small picture.

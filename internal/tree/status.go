@@ -24,9 +24,10 @@ type Status struct {
 	Place Place // what a viewer is doing about its place in the tree
 	// Lag is how long after its first byte the newest chunk was played; while behind, how old that chunk is now.
 	Lag        time.Duration
-	OriginNow  unit.Instant // the origin's clock, or zero if not known
-	SignedAt   unit.Instant // when the origin signed the newest slice that is here, or zero
-	Played     uint64       // the newest chunk played or signed
+	LagMargin  time.Duration // by how much Lag may be too high
+	OriginNow  unit.Instant  // the origin's clock, or zero if not known
+	SignedAt   unit.Instant  // when the origin signed the newest slice that is here, or zero
+	Played     uint64        // the newest chunk played or signed
 	Peer       identity.ID
 	Parent     identity.ID   // zero if none
 	AlsoFrom   []identity.ID // others that have lately sent the stream too, during a move
@@ -52,6 +53,7 @@ type Status struct {
 	EndUnsure  bool             // the state is Ended, but the show may be on air
 	Keepers    []netip.AddrPort // those that a bulletin last named
 	Indoors    IndoorsStatus
+	Past       PastStatus
 	Origin     OriginStatus
 	Counters   Counters
 }
@@ -88,6 +90,7 @@ type OriginStatus struct {
 	People        *wire.People      // nil for a few seconds after a restart or a stall, until the audience has been heard from
 	Small         uint32            // people who watch the small picture, and are not among People
 	SmallByNeed   uint32            // those of them who have a slow line, or save data
+	Phones        census.Phones     // among both
 	Caveats       census.Caveats    // of People
 	Reached       bool              // a question has come from as far away as the link is meant to work
 	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
@@ -106,6 +109,7 @@ func (s *OriginStatus) addPeople(now unit.Instant, full, small *census.Total) {
 	}
 	if f := census.Read(now, full, small); f != nil {
 		s.People, s.Small, s.SmallByNeed, s.Caveats = &f.People, f.Small, f.SmallByNeed, f.Caveats
+		s.Phones = f.Phones
 	}
 }
 

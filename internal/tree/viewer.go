@@ -3,6 +3,7 @@ package tree
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -23,6 +24,7 @@ type Viewer struct {
 	player playout.Player
 	up     upstream.Upstream
 	screen *building.Screen // nil in the small picture's node, and where there can be no local paths
+	past   *past            // nil unless the viewer takes part in the past
 }
 
 // NewViewer returns a viewer that starts to join at its first Advance.
@@ -39,10 +41,13 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 		limits = &local.BrowserLimits
 	}
 	v.init(now, cfg.Config, env, limits, wire.Cone, v.closed)
-	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
+	if cfg.Phone {
+		v.node.Allowance = local.Allowance{Phone: true, Relaying: Stopped}
+	}
+	v.player = playout.NewPlayer(keeping{env, v}, cfg.Verifier, cfg.Played)
 	v.node.Line, v.node.Conns.NAT.Server = cfg.Line, cfg.Keeper
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
-	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
+	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper && !cfg.OnlyReplays)
 	v.enterBuilding(now, cfg)
 	v.up.Backdate(cfg.Waited)
 	v.up.Counter().Relay.Device, v.up.Counter().Relay.Gateway = cfg.Device, cfg.Gateway
@@ -53,6 +58,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.AddEntries(cfg.Entries)
 	v.admitter.Fetch, v.up.Restocked = v.up.Asker().Restock, v.admitter.Restock
 	v.serve(&v.player.Store, v.up.Source())
+	v.joinPast(now, cfg)
 	return v
 }
 
@@ -61,6 +67,9 @@ func (v *Viewer) closed(now unit.Instant, c *conn.Conn) {
 	v.feeder.Closed(c)
 	v.up.Meter.Closed(c)
 	v.up.Closed(now, c)
+	if v.past != nil {
+		v.past.Closed(c)
+	}
 }
 
 // Receive implements Node.
@@ -84,7 +93,7 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		return
 	}
 	c := v.node.Conns.Receive(now, p)
-	if c == nil {
+	if c == nil || v.receivePast(now, c, p) {
 		return
 	}
 	switch {
@@ -119,7 +128,11 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 		v.down.SendHeartbeats(now)
 		v.node.Rounds.Finished(now, v.down.Subtree.RoundLength())
 	}
-	return v.node.Rounds.Sleep(min(next, v.down.AnswerProbes(now), v.up.Advance(now), v.advanceQuit(now)))
+	next = min(next, v.down.AnswerProbes(now), v.up.Advance(now), v.advancePast(now))
+	if v.leavesNow(now) {
+		v.up.MayReturn(now)
+	}
+	return v.node.Rounds.Sleep(min(next, v.advanceQuit(now)))
 }
 
 // Quit implements Node.
@@ -128,6 +141,14 @@ func (v *Viewer) Quit(now unit.Instant) {
 		v.quit(now.Add(tuning.HandOverTime))
 		v.down.HandOver(now)
 	}
+}
+
+// Resumption returns what a page keeps through a reload. v is the full picture's node.
+func (v *Viewer) Resumption(now unit.Instant) *wire.Resumption { return v.up.Resumption(now) }
+
+// Resume has a viewer that has just been made ask for the place and the turn of an earlier one with the same key, which ended so long ago.
+func (v *Viewer) Resume(now unit.Instant, r *wire.Resumption, away time.Duration) {
+	v.up.Resume(now, r, away)
 }
 
 // Woke implements Node. The children have found other parents by now.
@@ -188,9 +209,10 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
 	s.State, s.Lag = p.StateAt(now)
-	s.Place, s.EndUnsure = v.up.State(), p.EndUnsure(now)
+	s.Place, s.EndUnsure, s.LagMargin = v.up.State(), p.EndUnsure(now), p.Clock.Margin()
 	s.OriginNow, s.Played, s.Audience = v.up.Clock().Now(now), p.Played, v.up.Watching()
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, v.Notes()
+	s.Past = v.pastStatus()
 	s.AlsoFrom, s.Indoors = v.up.AlsoFrom(now), v.screen.Status()
 	s.Wait, s.Unanswered = v.up.Asker().Wait(), v.up.Asker().Unanswered(now)
 	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()

@@ -11,6 +11,8 @@ const (
 	PermitLife = 2 * OfferLife
 	// JoinTime is how long a joiner takes to use a permit, and so to show in the relay's next batch.
 	JoinTime = 600 * time.Millisecond
+	// PermitTrip is about the least that one takes in a crowd, from its relay to a waiter and back.
+	PermitTrip = 2500 * time.Millisecond
 	// MaxPooled bounds the relays whose permits a peer holds.
 	MaxPooled = 1536
 	// An admitter asks for DemandPerJoin permits for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
@@ -31,6 +33,8 @@ const (
 	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond
 	AnswersAtOnce = 16
+	// An origin that has servers and two pictures spends ServedJoinerShare on each picture instead. Each of those servers spends at least that.
+	ServedJoinerShare = 0.025
 	// An entry peer that relays both pictures may have no upload to spare, and still spends LeastJoinerShare on each one's answers.
 	LeastJoinerShare = 0.01
 	// A host that has had a whole burst more than one of FairHosts would get may use only one part in GreedyBurstPart of the burst.
@@ -109,6 +113,10 @@ const (
 	SmallJoinPatience = 10 * time.Second
 	// HurryAfter is how long a joiner tries relays behind NATs before it asks for an open one. Most have a parent by then.
 	HurryAfter = 2900 * time.Millisecond
+	// One that has had no picture for EagerFor, while the small one is short of room, then asks ever less often. That stops at the pace
+	// at which the whole audience would ask DarkAskRate times a second.
+	EagerFor    = 6 * time.Second
+	DarkAskRate = 250
 	// OpeningsPerRound bounds the permits that one node sends down the small picture's tree.
 	OpeningsPerRound = 256
 	// A relay with LiftingSubtree peers below it in the full tree may have more permits than its summaries hold.

@@ -26,3 +26,15 @@ const (
 	// BrowserClients is MaxClients for a browser.
 	BrowserClients = 10
 )
+
+// PhoneCopies bounds what a phone gives, in both pictures together, to the upload of so many full copies.
+const PhoneCopies = 4
+
+// PhoneChildTimeout is ConnTimeout for a phone's child. Most leaves go without a word, and no joiner can have the slot until seconds later still.
+const PhoneChildTimeout = 4 * time.Second
+
+// HandOverLimit is how long a page that may no longer relay goes on feeding a child which has found no other parent.
+const HandOverLimit = 2 * MoveTime
+
+// BelowPhonesPerSpare is the number of viewers below phones for which the origin adds one slot to its reserve.
+const BelowPhonesPerSpare = 10

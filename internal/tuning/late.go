@@ -35,3 +35,25 @@ const (
 	ResumeWithin = 10
 	ResumeBack   = 2 * time.Second
 )
+
+// A crowd that is late as a whole. journal/a-full-tree.md has the measurements.
+const (
+	// An orphan that has found no place in NeedyAfter tells the origin, which forgets that over NeedyMemory.
+	NeedyAfter  = 400 * time.Millisecond
+	NeedyMemory = 2 * time.Second
+	// A takeover is taken to leave the crowd TakeoverDelay late. The summaries tell the true delay after DelayShowsIn.
+	TakeoverDelay = 3 * time.Second
+	DelayShowsIn  = 8 * time.Second
+	// For TakeoverCalm, nobody plans a move, since each takes a second feed.
+	TakeoverCalm = 3 * time.Second
+)
+
+// A full tree that has lost most of its branches. journal/a-full-tree.md has the measurements.
+const (
+	// It has collapsed if under one viewer in CollapsedToOneIn is left after CollapseWithin.
+	CollapsedToOneIn = 3
+	CollapseWithin   = 5 * time.Second
+	// For RegrowFor, the origin then makes room only for orphans with a subtree of RegrowingBranch, and as often as they come.
+	RegrowFor       = 10 * time.Second
+	RegrowingBranch = 8
+)

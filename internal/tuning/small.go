@@ -11,6 +11,8 @@ const (
 	WatchingUpload = 100 * unit.Kbps
 	// KeepSmallFor is how long a viewer stays in the small tree with no reason to, in case its new place in the full one does not last.
 	KeepSmallFor = 5 * time.Second
+	// LargestToVacate is the largest subtree that leaves an open host to those who can reach no other. Larger ones stay near the top, which keeps the tree shallow.
+	LargestToVacate = 64
 	// SymmetricSlots is how many slots a relay behind a symmetric NAT needs to go first in the waitlist. It takes one at an open host,
 	// where the small picture needs them too, and the few relays that have so many can feed all of a crowd's open viewers.
 	SymmetricSlots = 5

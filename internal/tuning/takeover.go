@@ -7,6 +7,8 @@ const (
 	// Two origins send each other a beacon every BeaconEvery. One that has been silent for PartnerLostAfter counts as gone.
 	BeaconEvery      = 100 * time.Millisecond
 	PartnerLostAfter = 3 * time.Second
+	// Bulletins tell of a silence of ApartAfter, so that viewers know which seconds may be from off air.
+	ApartAfter = 1200 * time.Millisecond
 	// A restarted first origin that has not met a backup calls the link's addresses every SeekEvery.
 	SeekEvery = time.Second
 

@@ -45,6 +45,15 @@ type Values struct {
 	// confirm it. If the other had few children, half of them are enough.
 	TakeOverAfter time.Duration
 	Witnesses     int
+	// A full tree that has had nothing from the origin for BridgeAfter gets the small picture in place of the full one. Zero means never.
+	// That goes on for as long again as the outage, but for at most BridgeLingers, while the small picture's own tree catches up.
+	BridgeAfter, BridgeLingers time.Duration
+	// A run that takes over a full tree begins a bridge if it has over BridgeBacklog to send before it has reached that tree.
+	BridgeBacklog time.Duration
+	// A crowd's joiners wait once the origin has lately had NeedyWords from viewers of one class that have found no place. Zero means never.
+	NeedyWords float64
+	// A bulletin says that a crowd is at most MostDelay late, so a viewer that is about to lose seconds always searches. With zero it says nothing.
+	MostDelay time.Duration
 }
 
 // Default is what the product runs with.
@@ -63,6 +72,11 @@ var Default = Values{
 	SliceFragments:  8,
 	TakeOverAfter:   500 * time.Millisecond,
 	Witnesses:       3,
+	NeedyWords:      16,
+	MostDelay:       4500 * time.Millisecond,
+	BridgeAfter:     1200 * time.Millisecond,
+	BridgeLingers:   2 * time.Second,
+	BridgeBacklog:   2500 * time.Millisecond,
 }
 
 // Rounds. A node does its periodic work, such as reporting to its parent, in rounds.
@@ -101,6 +115,8 @@ const (
 	StrangerShare = 0.01
 	StrangerFloor = 60 * unit.Kbps
 	StrangerBurst = 500 * time.Millisecond
+	// A server of both pictures passes on ServerIntroductions times as many introductions, since it introduces most of a crowd's relays.
+	ServerIntroductions = 3
 	// A peer that no stranger has reached tests again after FirstReachTest, and then
 	// less and less often, up to LastReachTest. Most such peers are behind a NAT for good.
 	FirstReachTest = 500 * time.Millisecond

@@ -20,6 +20,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A mirror kept a withdrawn file whose correction was named in another case](correction-in-another-case.md)
 - [`authorise` made a restored copy pass for the original](authorise-hides-a-copy.md)
 - [`add` published a stream key in an xz file that was cut short](add-clears-a-cut-block.md)
+- [An upload overrated its line](upload-overrates-its-line.md)
 - [`verify --dir` failed a right mirror of wget](verify-fails-a-name-with-two-marks.md)
 - [`close` cut off an `add` at the origin under a revoked name](close-cuts-off-add-under-revoked-name.md)
 - [A sender whose tapes were deleted on its own advice could not settle its debt](emptied-sender-cannot-settle.md)
@@ -60,6 +61,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A long `get --replace` put an older version over a correction](slow-get-replaces-correction.md)
 - [The replay lacked the first seconds after a reopening on a slow clock](repeated-reopening-lost-its-date.md)
 - [`export` had seconds twice, and exited with 0](seconds-twice-with-exit-0.md)
+- [`export` and the Archive page had part of a second twice where two origins' chunks alternate](alternating-chunks-twice.md)
+- [Reports between two origins can overtake each other](reports-overtake.md)
 - [The pages had small faults of tokens, languages and layout](small-faults-of-the-pages.md)
 - [The replay played the full picture to a viewer who saves data, with no word](replay-silent-about-saving-data.md)
 - [With keyframes over 30 s apart, the small picture stood still](rare-keyframes-still-small-picture.md)
@@ -99,6 +102,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A recording on a sender's unchecked clock was placed with no word of doubt](unchecked-dates-passed-as-true.md)
 - [`close` shut a sender out after an upgrade, or a restart with a full disk](upgrade-forgets-senders.md)
 - [Another card at the same path settled a station's debt](other-card-settles-a-station.md)
+- [A finished add owed a file for good](last-word-of-an-add-lost.md)
 - [Running `add *.fits` again did not settle the interrupted run](grown-pattern-settles-no-debt.md)
 - [`verify` passed a copy of an edition whose list was damaged](verify-passes-damaged-edition-list.md)
 - [A weak head's own tries kept its heir from testing the line](weak-heads-tries-hide-the-line.md)
@@ -356,6 +360,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A later `add` hid a file's first copies](later-add-hides-copies.md)
 - [A backup with a later feed lost or repeated seconds at a pause, an end or a reopening](later-feed-at-a-pause-or-an-end.md)
 - [A viewer blamed its own line for a lying parent's trickle](liar-passes-for-a-slow-line.md)
+- [A joiner gets in while liars pass one viewer along](liars-pass-one-viewer-along.md)
 - [A viewer never reached a link's keeper that had a new disk](link-keeper-with-new-key.md)
 - [A listed segment was gone after 12 s](listed-segment-gone.md)
 - [`/live.ts` began with a picture of any age](live-ts-starts-stale.md)
@@ -710,5 +715,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper that retired after `close` kept its last shelf for 45 s](late-upload-held-up-retiring.md)
 - [Two keepers together could leave a file out of a list](two-keepers-shortened-a-list.md)
 - [A child was sent away beside a free slot, because its line stalled during its search](stall-uses-up-a-search.md)
-- [Behind a firewall that throttles UDP, a viewer calls its line slow](throttled-udp-passes-for-a-slow-line.md)
 - [The Archive page and the keeper's page kept stale words](stale-words-on-archive-pages.md)
+- [The origin uploaded held seconds that its keepers still had](uploading-what-keepers-have.md)
+- [An older POST /source took over from a newer one](older-post-takes-over.md)

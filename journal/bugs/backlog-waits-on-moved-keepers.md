@@ -29,6 +29,7 @@ In 40 seeds that schedule failed twice without either change and three times wit
 
 **The tests.** TestHoldersThatHaveGoneDoNotHoldAReplacementUp took 20 s without the fix. TestWaitingSecondsAreArchivedSoonAfterKeepersReturn in `lab/sim` is an expected failure.
 It plays the schedule without its lying keepers, on one seed after another, until a second from before the calm is unarchived at the end.
+At 9a098385 none of 200 seeds left one 37 s after the last fault, though the cause was not mended. After 31 s, 2 of 25 did. The known issue speaks of half a minute, so the test now ends there.
 
 **A wrong guess** was that the origin stops archiving, since seed 1752 archives nothing after second 11. There, two of the four keepers discard what they
 acknowledge, fail audits at 23 s and 30 s, and do not count for a day. Two hosts are left, so it is right that nothing is archived.

@@ -19,6 +19,9 @@ It also lost a second at a frozen gateway, and of two versions of ffmpeg 6 only 
 But each takes a sequence number. Gateways that are late by different amounts would number the next real segment differently, and ffmpeg skips one whose number it has passed. That would turn an early end into a silent loss, so it was not built.
 Refusing ffmpeg 6 would also refuse it with `-max_reload 1000`, since its requests are the same.
 
+**Saying so.** ffmpeg prints each comment of a playlist, so a late one now says that the show has not ended. Behind the manual's nginx, ffmpeg 6.1.2 had that within its last dozen lines in 3 of 3 runs. It still exits with 0.
+Only ffmpeg and mpv get the comment, because a parser that splits at spaces takes its words for segments.
+
 **Test.** TestNoReloadOfFFmpegsIsInVainWhileTheEncoderIsAway, and TestAnImpatientFFmpegOutlastsARestartOfTheEncoder with ffmpeg. TestFFmpeg6OutlastsARestartOfTheEncoderBehindACache is expected to fail.
 
 **Cost.** A waiting player holds a connection.

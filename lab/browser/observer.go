@@ -4,7 +4,6 @@ import (
 	"bufio"
 	_ "embed"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -28,7 +27,7 @@ type Observer struct {
 	http.ServeMux
 	records chan record
 	status  atomic.Pointer[json.RawMessage]
-	hidden  chan struct{} // closed when the page is to be hidden
+	changes chan string // for the script
 }
 
 type record struct {
@@ -38,7 +37,7 @@ type record struct {
 
 // NewObserver returns one for a site.
 func NewObserver(files site.Files) *Observer {
-	o := &Observer{records: make(chan record, keptRecords), hidden: make(chan struct{})}
+	o := &Observer{records: make(chan record, keptRecords), changes: make(chan string, 2)}
 	o.status.Store(new(json.RawMessage(`{"state":"joining"}`)))
 	o.Handle("/", files.WithScript(script))
 	o.Handle("/observe", websocket.Handler(o.observe))
@@ -48,15 +47,21 @@ func NewObserver(files site.Files) *Observer {
 }
 
 // Hide tells the page that it is no longer in view, as soon as it has loaded. It may be called once.
-func (o *Observer) Hide() { close(o.hidden) }
+func (o *Observer) Hide() { o.changes <- "hide" }
+
+// LeaveWiFi tells a page that poses as a Phone that it is now on mobile data, if its browser tells such things. It may be called once.
+func (o *Observer) LeaveWiFi() { o.changes <- "mobile" }
 
 // observe reads what the script sends: the records of /played, and between them lines that hold a status.
 func (o *Observer) observe(page *websocket.Conn) {
 	go func() {
-		select {
-		case <-o.hidden:
-			io.WriteString(page, "hide") // if this fails, the page has gone
-		case <-page.Request().Context().Done():
+		for {
+			select {
+			case change := <-o.changes:
+				io.WriteString(page, change) // if this fails, the page has gone
+			case <-page.Request().Context().Done():
+				return
+			}
 		}
 	}()
 	for in := bufio.NewReader(page); ; {
@@ -99,15 +104,6 @@ func (o *Observer) servePlayed(w http.ResponseWriter, r *http.Request) {
 
 func (o *Observer) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	w.Write(*o.status.Load())
-}
-
-// OnConnection returns a script for site.Files.WithScript, with which the browser names a type of connection, such as "wifi".
-// With an empty one it says nothing of its connection, like Safari.
-func OnConnection(kind string) string {
-	if kind == "" {
-		return "delete Navigator.prototype.connection"
-	}
-	return fmt.Sprintf(`Object.defineProperty(navigator.connection, "type", { value: %q })`, kind)
 }
 
 // Scripts for site.Files.WithScript, which take something away from the browser.

@@ -7,8 +7,9 @@ const opened = new Promise((done) => socket.addEventListener("open", done));
 const send = (data) => opened.then(() => socket.send(data));
 const sendLine = (/** @type {object} */ line) => send(`${JSON.stringify(line)}\n`);
 
-// The observer's only message is that the screen has been locked.
-socket.addEventListener("message", () => {
+// The observer says that the phone has left its Wi-Fi, or that the screen has been locked.
+socket.addEventListener("message", ({ data }) => {
+  if (data === "mobile") return Reflect.get(self, "changePhone")({ connection: "cellular" });
   Object.defineProperties(document, { hidden: { value: true }, visibilityState: { value: "hidden" } });
   document.dispatchEvent(new Event("visibilitychange", { bubbles: true }));
 });

@@ -15,11 +15,12 @@ import (
 	"umbra/internal/base/lacking"
 )
 
-// reportingPage gives its status when it starts, and when it is told that its visibility has changed.
+// reportingPage gives its status when it starts, and when it is told that its visibility or its connection has changed.
 const reportingPage = `<title></title><video></video><script type="module">
 const report = () => dispatchEvent(new CustomEvent("umbra-status", { detail: {} }));
 report();
 document.addEventListener("visibilitychange", report);
+navigator.connection?.addEventListener("change", report);
 </script>`
 
 func TestAPhoneTellsItsPageOfTheConnectionAndOfTheLock(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAPhoneTellsItsPageOfTheConnectionAndOfTheLock(t *testing.T) {
 	for _, connection := range []string{"wifi", ""} {
 		t.Run(connection, func(t *testing.T) {
 			t.Parallel()
-			observer := NewObserver(site.Files{site.Home: []byte(reportingPage)}.WithScript(OnConnection(connection)))
+			observer := NewObserver(site.Files{site.Home: []byte(reportingPage)}.WithScript(Phone{Connection: connection}.Script()))
 			server := httptest.NewServer(observer)
 			defer server.Close()
 			profile, err := os.MkdirTemp("", "umbra-browser-") // a browser that is being killed may still write to it
@@ -66,6 +67,10 @@ func TestAPhoneTellsItsPageOfTheConnectionAndOfTheLock(t *testing.T) {
 			await(page{false, connection})
 			observer.Hide()
 			await(page{true, connection})
+			if connection != "" {
+				observer.LeaveWiFi()
+				await(page{true, "cellular"})
+			}
 		})
 	}
 }

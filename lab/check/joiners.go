@@ -31,8 +31,9 @@ type joinerJudge struct {
 }
 
 // judgeJoiners applies while room is short for the viewer, by the safe slots or because somebody is queued.
+// Phones' slots do not end a shortage, since they are given only in one.
 func (r *room) judgeJoiners(viewers []viewer) {
-	j := joinerJudge{room: r, slotMbps: safeSlotMbps, disturbed: r.disturbed(), short: r.crowded(running)}
+	j := joinerJudge{room: r, slotMbps: safeSlotMbps, disturbed: r.disturbed(), short: r.crowded(running, ordinarySlots)}
 	j.joiners, j.newcomers = admitted(viewers), admitted(viewers, smallJoiners(viewers))
 	queues := longQueues(viewers)
 	for group, crowded := range j.short {

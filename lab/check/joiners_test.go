@@ -1,10 +1,12 @@
 package check
 
 import (
+	"slices"
 	"testing"
 
 	"umbra/lab/netmodel"
 	"umbra/lab/report"
+	"umbra/lab/scenario"
 )
 
 // joinerCase is a full origin, a viewer of it that loses chunks 20 to 39, and a joiner.
@@ -92,6 +94,25 @@ func TestALossIsBlamedOnAJoinerOnlyWithEvidence(t *testing.T) {
 		got := c.play().Violations
 		if blamed := len(got) == 1 && got[0].Kind == LostToJoiner && got[0].Process == 1; blamed != test.blamed || !blamed && len(got) > 0 {
 			t.Errorf("%s: got %v", test.name, got)
+		}
+	}
+}
+
+func TestPhonesSlotsDoNotExcuseALossToAJoiner(t *testing.T) {
+	for name, c := range map[string]struct {
+		relay  Connection
+		blamed bool
+	}{
+		"programs bring room": {Connection{}, false},
+		"phones bring room":   {Connection{Kind: scenario.Phone, WiFi: scenario.WiFiTold}, true},
+	} {
+		r := joinerCase{admittedAt: 18, joinerMbps: 0.5, downloadMbps: 50, also: func(r run) {
+			for range 3 {
+				r.viewerOn(c.relay, 50, true)
+			}
+		}}.play()
+		if blamed := slices.ContainsFunc(r.Violations, func(v report.Violation) bool { return v.Kind == LostToJoiner }); blamed != c.blamed {
+			t.Errorf("%s: the violations are %v", name, r.Violations)
 		}
 	}
 }

@@ -22,6 +22,11 @@ const (
 	SawRoom                     // from now on the process has Size free slots
 	SawEviction                 // it sent a Child away for an orphan
 	SawHiddenOrigin             // it was told a hidden origin's address, or showed that it knows it
+	SawGoBack                   // its user went back to the source's chunk Index
+	SawPast                     // a whole chunk of the past reached its player: as SawChunk, and FromPeer
+	SawPastGap                  // the player named the past as missing up to the source's chunk Index
+	SawReplay                   // as SawGoBack, for a user who has come for nothing else, and whose node takes no place
+	SawReturn                   // its user returned to live
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -41,6 +46,8 @@ type Observation struct {
 	Index   int // which of the source's chunks of that picture the bytes equal, or NotSource
 	Parent  ProcID
 	Child   ProcID
+	// FromPeer says that a chunk of the past did not come from the process's own store.
+	FromPeer bool
 }
 
 // The states of /played that the checker tells apart.
@@ -66,6 +73,8 @@ type record struct {
 	refusals          int
 	played            int64 // bytes, from measure_from_s
 	knowsHiddenOrigin bool
+	looks             []look
+	onlyReplays       bool
 }
 
 // track is what was seen of one picture at one process.
@@ -135,6 +144,10 @@ func (t *track) violate(kind string, at time.Duration, format string, args ...an
 // Observe takes in one observation.
 func (c *Checker) Observe(o Observation) {
 	p := c.procs[o.Proc]
+	if o.Kind >= SawGoBack && o.Kind <= SawReturn {
+		c.observePast(p, o)
+		return
+	}
 	t := p.trackOf(o.Picture)
 	if o.Picture == chunk.Small {
 		p.coverByFull(o.Seq)

@@ -52,6 +52,7 @@ type group struct {
 	reach
 	running, playing []int // its viewers and relays, each of which takes a slot
 	safe, tight      []int // the slots that it brings; tight ones are in the upload that the small picture leaves
+	ordinary         []int // the safe slots that are not phones'
 	feeders          uint  // the groups that can feed it, as bits
 }
 
@@ -79,6 +80,7 @@ func (c *Checker) newRoom(viewers []viewer) *room {
 	}
 	for _, g := range r.groups {
 		g.running, g.playing, g.safe, g.tight = levels(g.running), levels(g.playing), levels(g.safe), levels(g.tight)
+		g.ordinary = levels(g.ordinary)
 		for i, feeder := range r.groups {
 			if feeder.feeds(g.reach) {
 				g.feeders |= 1 << i
@@ -94,14 +96,14 @@ func (r *room) groupOf(id HostID) int {
 		return i
 	}
 	counts := func() []int { return make([]int, r.ticks()) }
-	r.groups = append(r.groups, &group{reach: reach, running: counts(), playing: counts(), safe: counts(), tight: counts()})
+	r.groups = append(r.groups, &group{reach: reach, running: counts(), playing: counts(), safe: counts(), tight: counts(), ordinary: counts()})
 	return len(r.groups) - 1
 }
 
-// addSlots counts a line's slots once, for as long as an honest process that can relay runs on it.
+// addSlots counts a line's slots once, for as long as an honest process that can relay runs on it. A phone that must be asked first counts for nothing.
 func (r *room) addSlots(line HostID, small []feedChange) {
 	h := &r.hosts[line]
-	if len(r.onLine[line]) == 0 || h.Kind == scenario.Phone {
+	if len(r.onLine[line]) == 0 || h.Kind == scenario.Phone && h.WiFi != scenario.WiFiTold {
 		return
 	}
 	var useful spans
@@ -121,6 +123,9 @@ func (r *room) addSlots(line HostID, small []feedChange) {
 		if h.Kind.InBrowser() {
 			safe, tight = min(safe, tuning.BrowserSlots), min(tight, tuning.BrowserSlots)
 		}
+		if h.Kind == scenario.Phone {
+			safe, tight = min(safe, tuning.PhoneCopies), min(tight, tuning.PhoneCopies)
+		}
 		if len(small) > 0 && small[0].at < until {
 			until, feeds, small = small[0].at, feeds+small[0].by, small[1:]
 		} else {
@@ -129,6 +134,9 @@ func (r *room) addSlots(line HostID, small []feedChange) {
 		for _, s := range useful.minus(spans{{-forever, from}, {until, forever}}) {
 			r.addFor(g.safe, s, safe)
 			r.addFor(g.tight, s, tight)
+			if h.Kind != scenario.Phone {
+				r.addFor(g.ordinary, s, safe)
+			}
 		}
 		from = until
 	}
@@ -166,10 +174,11 @@ func (c *Checker) smallFeeds() map[HostID][]feedChange {
 // A counter picks one of a group's counts.
 type counter func(*group) []int
 
-func running(g *group) []int    { return g.running }
-func playing(g *group) []int    { return g.playing }
-func safeSlots(g *group) []int  { return g.safe }
-func tightSlots(g *group) []int { return g.tight }
+func running(g *group) []int       { return g.running }
+func playing(g *group) []int       { return g.playing }
+func safeSlots(g *group) []int     { return g.safe }
+func tightSlots(g *group) []int    { return g.tight }
+func ordinarySlots(g *group) []int { return g.ordinary }
 
 func (r *room) sum(set uint, count counter, tick int) (total int) {
 	for ; set != 0; set &= set - 1 {
@@ -210,13 +219,13 @@ func (r *room) root(c cut, count counter, tick int) int {
 	return min(1, r.sum(r.all()&^c.viewers, count, tick))
 }
 
-// crowded returns, for each group, when it was in a set that needed fullPercent or more of the safe slots within its reach.
-func (r *room) crowded(need counter) []spans {
+// crowded returns, for each group, when it was in a set that needed fullPercent or more of the slots within its reach.
+func (r *room) crowded(need, slots counter) []spans {
 	crowded, cuts := make([]spans, len(r.groups)), r.cuts()
 	for i := range r.ticks() {
 		var full uint
 		for _, c := range cuts {
-			if 100*(r.sum(c.viewers, need, i)+r.root(c, need, i)) >= fullPercent*r.sum(c.feeders, safeSlots, i) {
+			if 100*(r.sum(c.viewers, need, i)+r.root(c, need, i)) >= fullPercent*r.sum(c.feeders, slots, i) {
 				full |= c.viewers
 			}
 		}
@@ -274,7 +283,7 @@ func (r *room) report(to *report.Report, viewers []viewer) {
 	for second := range to.Timeline {
 		to.Timeline[second].SafeSlots = r.safeSlotsAt(cuts, second*ticksPerSecond)
 	}
-	full, unmeasured := r.crowded(playing), spans{{-forever, r.scenario.MeasureFrom.D()}}
+	full, unmeasured := r.crowded(playing, safeSlots), spans{{-forever, r.scenario.MeasureFrom.D()}}
 	for _, v := range viewers {
 		if _, ok := v.waiting().minus(unmeasured).minus(full[r.groupOf(v.host)]).longerThan(queueLimit - 1); ok {
 			to.WronglyQueued++

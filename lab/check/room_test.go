@@ -63,6 +63,7 @@ func TestARelaysSlotsCountForThoseWhoCanReachIt(t *testing.T) {
 		{"TCP to an open browser", Connection{Kind: scenario.Browser}, onlyTCP, 0},
 		{"TCP to a NAT", cone, onlyTCP, 0},
 		{"a phone", phone, cone, 0},
+		{"a phone that knows of its Wi-Fi", Connection{Kind: scenario.Phone, WiFi: scenario.WiFiTold}, cone, 1},
 	} {
 		r := newRun()
 		r.Connect(OriginHost, OriginHost, Connection{Access: netmodel.Access{Family: netmodel.Dual}})

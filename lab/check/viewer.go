@@ -38,9 +38,17 @@ func (v viewer) inState(states ...string) spans {
 	return s.minus(spans{{v.alive.to, forever}})
 }
 
-// behindBy is when the admitted viewer was over limit from live: the time since
-// its last played chunk began, or since its admission if it has played none.
+// behindBy is trailsBy, except while the viewer was looking back. Its return counts as an admission.
 func (v viewer) behindBy(limit time.Duration) spans {
+	if len(v.looks) == 0 {
+		return v.trailsBy(limit)
+	}
+	return v.trailsBy(limit).minus(v.lookingBack().widen(0, limit))
+}
+
+// trailsBy is when the admitted viewer was over limit from live: the time since
+// its last played chunk began, or since its admission if it has played none.
+func (v viewer) trailsBy(limit time.Duration) spans {
 	var s spans
 	since, position := v.admitted, v.admitted
 	for i, ms := range v.lags {
@@ -80,7 +88,7 @@ func (v viewer) judgeStates(behind, elsewhere spans) {
 		state string
 		holds spans
 	}{
-		{stateBehind, union(behind, spans{{v.alive.from, v.admitted}})},
+		{stateBehind, union(behind, spans{{v.alive.from, v.admitted}}, v.lookingBack().widen(0, liveLimit))},
 		{stateIdle, union(union(v.originDown, v.ended).widen(0, 2*time.Second), spans{{-forever, time.Second}})},
 		{stateEnded, v.toldEnded()},
 	}
@@ -100,10 +108,10 @@ func (v viewer) judgeTold() {
 }
 
 // owed is the times at which the chunks that the viewer is owed begin. The end
-// of its life, or of the run, suspends like any other stop.
+// of its life, or of the run, suspends like any other stop. After looking back, it is owed the first second that begins a second later.
 func (v viewer) owed() spans {
 	first := min(v.admitted, v.alive.from+joinLimit)
-	return spans{}.add(first, v.alive.to-liveLimit+1).minus(v.suspended.widen(liveLimit, settle))
+	return spans{}.add(first, v.alive.to-liveLimit+1).minus(v.suspended.widen(liveLimit, settle)).minus(v.lookingBack().widen(liveLimit, time.Second))
 }
 
 // countChunks adds the viewer's owed chunks to a tally.
@@ -198,6 +206,10 @@ func (lv live) judgeNumbers() {
 			}
 		}
 	}
+	lv.judgePastNumbers(func(seq uint64) (int, bool) {
+		c, known := contents[seq]
+		return c.index, known
+	})
 	for _, claim := range lv.run.Archive.claims {
 		item := lv.run.Archive.items[claim.SHA256]
 		if !item.IsChunk {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/net/forward"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
@@ -47,6 +48,11 @@ func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
 	for _, peer := range earliest(times, c.InLink) {
 		seats.inLink[peer/perHost]++
 		d.namedHosts = append(d.namedHosts, func() { hostOf(peer) })
+	}
+	if c.Kind == scenario.Relay && d.scenario.HidesAnOrigin() { // the origin must know them before they start
+		for _, peer := range earliest(times, min(c.Count, forward.MaxServers)) {
+			d.namedHosts = append(d.namedHosts, func() { hostOf(peer) })
+		}
 	}
 	for i, when := range times {
 		d.at(when, func() { d.start(d.addPeer(hostOf(i), c), false) })

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"umbra/lab/check"
@@ -63,7 +62,7 @@ type peer struct {
 	running, paused bool
 	locked          bool // it is about to be frozen
 	fills           int
-	starves         int
+	starves, slows  int
 	pledges         []int64 // of the retire and pledge faults that stand, oldest first
 	pledgePending   bool    // they changed while it was down
 	churnIndex      int     // in Director.churning, or -1
@@ -72,8 +71,10 @@ type peer struct {
 // New plans a run. It fails, naming each feature, if the world cannot play it.
 func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 	var refusals []error
-	if keys := s.KeysOfThePast(); len(keys) > 0 {
-		refusals = append(refusals, fmt.Errorf("cannot play %s: neither the lab nor the simulator has viewers that watch the past, so nothing could be measured", strings.Join(keys, " or ")))
+	if _, can := w.(PastWorld); !can && len(s.Rewinds) > 0 {
+		refusals = append(refusals, errors.New("cannot play [[rewind]]: nobody here can watch the past"))
+	} else if !can && s.WatchesThePast() {
+		refusals = append(refusals, errors.New("cannot play replay_from_s: nobody here can watch the past"))
 	}
 	for _, feature := range features(s) {
 		if err := w.Refuses(feature); err != nil {
@@ -84,7 +85,6 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 		return nil, err
 	}
 	d := &Director{scenario: s, world: w, checker: c, replacements: map[*scenario.Crowd]*replacements{}, locks: map[*scenario.Crowd]*rand.Rand{}}
-	d.noteIdleKeys()
 	for i := range s.Crowds {
 		if s.Crowds[i].LockPerMin > 0 {
 			d.locks[&s.Crowds[i]] = draws(s, drawLock, i)
@@ -110,16 +110,6 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 	return d, nil
 }
 
-// noteIdleKeys says in the report which of the scenario's keys umbra has no use for.
-func (d *Director) noteIdleKeys() {
-	if slices.ContainsFunc(d.scenario.Crowds, func(c scenario.Crowd) bool { return c.Agrees > 0 }) {
-		d.checker.Note("agrees had no effect: the page asks nobody to help")
-	}
-	if d.scenario.Origin.Expects != nil {
-		d.checker.Note("expects had no effect: an origin cannot be told what audience to expect")
-	}
-}
-
 func features(s *scenario.Scenario) []string {
 	var list []string
 	for _, f := range s.Faults {
@@ -129,6 +119,9 @@ func features(s *scenario.Scenario) []string {
 		list = append(list, string(c.Kind))
 		if c.Unreachable > 0 {
 			list = append(list, FeatureNAT)
+		}
+		if c.ReplayFrom != nil && c.Kind.InBrowser() {
+			list = append(list, FeaturePageReplays)
 		}
 		if c.Steady {
 			list = append(list, FeatureSteady)
@@ -234,6 +227,8 @@ const (
 	drawFetch
 	drawChunk
 	drawLock
+	drawAgrees
+	drawRewind
 )
 
 func draws(s *scenario.Scenario, purpose, index int) *rand.Rand {
@@ -250,6 +245,8 @@ func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, WiFi: h.WiFi, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
 	if crowd != nil {
 		p.Kind, p.KeepBytes, p.Steady = cmp.Or(h.Kind, crowd.Kind), int64(crowd.KeepMB*bytesPerMB), crowd.Steady
+		p.Replays = crowd.ReplayFrom != nil && p.Kind.InBrowser()
+		p.Agrees = crowd.Agrees > 0 && draws(d.scenario, drawAgrees, int(p.Peer)).Float64() < crowd.Agrees
 	}
 	if p.Kind == scenario.Relay {
 		p.UploadMbps = h.UploadMbps / float64(*crowd.PerHost**crowd.PerLine)
@@ -272,6 +269,7 @@ func (d *Director) start(p *peer, sameDisk bool) {
 	d.noteConduct(p)
 	d.updateChurning(p)
 	d.world.Start(p.Process)
+	d.planRewinds(p)
 	if p.pledgePending {
 		d.setPledges(p, p.pledges)
 	}

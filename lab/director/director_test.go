@@ -107,12 +107,14 @@ func TestFaults(t *testing.T) {
 		`{at_s=10, do="compete", who="origin"}, {at_s=15, do="download", who="origin", for_s=5}`:                             "10s compete 0 false true; 15s compete 0 true true; 20s compete 0 true false",
 		`{at_s=10, do="readdress", who="strongest"}`:                                                                         "10s readdress 3",
 		`{at_s=10, do="partition", who="crowd:b", share=1, for_s=5}`:                                                         "10s partition 0 [2]; 15s heal 0",
+		`{at_s=10, do="slow", who="depth:1", for_s=10}`:                                                                      "10s alter 1 {0s false false true false []}; 20s alter 1 {0s false false false false []}",
+		`{at_s=10, do="mobile", who="depth:1"}`:                                                                              "", // it is no phone
 		`{at_s=10, do="vanish", who="depth:9"}`:                                                                              "",
 		`{at_s=10, do="pause", who="origin", for_s=20}, {at_s=15, do="wipe", who="origin", for_s=1}`:                         "10s pause 0 true; 15s wipe 0; 16s restart 0 0s",
 		`{at_s=10, do="mute", who="origin", for_s=10}, {at_s=15, do="mute", who="origin", for_s=10}`:                         "10s mute 0 true; 15s mute 0 true; 20s mute 0 true; 25s mute 0 false",
 		`{at_s=10, do="throttle", who="origin", mbps=1, for_s=10}, {at_s=15, do="throttle", who="origin", mbps=3, for_s=10}`: "10s throttle 0 1; 15s throttle 0 1; 20s throttle 0 3; 25s throttle 0 8",
-		`{at_s=10, do="skew", who="origin", offset_s=-45}, {at_s=20, do="kill", who="origin", for_s=1}`:                      "10s alter 0 {-45s false false []}; 20s kill 0; 21s restart 0 -45s",
-		`{at_s=10, do="tamper", who="depth:1", for_s=10}, {at_s=15, do="fill", who="depth:1"}`:                               "10s alter 1 {0s false false [tamper]}; 15s alter 1 {0s true false [tamper]}; 20s alter 1 {0s true false []}",
+		`{at_s=10, do="skew", who="origin", offset_s=-45}, {at_s=20, do="kill", who="origin", for_s=1}`:                      "10s alter 0 {-45s false false false false []}; 20s kill 0; 21s restart 0 -45s",
+		`{at_s=10, do="tamper", who="depth:1", for_s=10}, {at_s=15, do="fill", who="depth:1"}`:                               "10s alter 1 {0s false false false false [tamper]}; 15s alter 1 {0s true false false false [tamper]}; 20s alter 1 {0s true false false false []}",
 	} {
 		if got := strings.Join(play(t, chain+"fault = ["+faults+"]").lines, "; "); got != want {
 			t.Errorf("%s\n got %s\nwant %s", faults, got, want)

@@ -225,6 +225,15 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 	case scenario.Starve:
 		d.alter(p, func() { p.starves++ })
 		return func() { d.alter(p, func() { p.starves-- }) }
+	case scenario.Slow:
+		d.alter(p, func() { p.slows++ })
+		return func() { d.alter(p, func() { p.slows-- }) }
+	case scenario.Mobile:
+		if p.Kind == scenario.Phone && p.WiFi != scenario.MobileData && !p.LeftWiFi {
+			d.alter(p, func() { p.LeftWiFi = true })
+			d.world.Readdress(d.hosts[p.Host].Address)
+		}
+		return nil
 	case scenario.End:
 		if p.paused {
 			return func() {} // its console does not answer
@@ -279,7 +288,7 @@ func (d *Director) pause(p *peer, on bool) {
 // alter changes a peer's traits. One that is down gets them at its next start.
 func (d *Director) alter(p *peer, change func()) {
 	change()
-	p.DiskFull, p.Starved = p.fills > 0, p.starves > 0
+	p.DiskFull, p.Starved, p.Slowed = p.fills > 0, p.starves > 0, p.slows > 0
 	if p.running {
 		d.noteConduct(p)
 		d.world.Alter(p.Process)

@@ -68,7 +68,7 @@ func (d *Director) addSharingHost(spec Host, line, address *host) *host {
 	h.lost = h.address.lost // the hosts at one address are on one machine
 	h.ID = d.checker.AddHost(spec.UploadMbps)
 	h.Line, h.Address = h.line.ID, h.address.ID
-	d.checker.Connect(h.ID, h.Line, check.Connection{Access: h.Access, DownloadMbps: h.DownloadMbps, RTT: h.RTT, LongestStall: h.Stalls.For[1], NoUDP: h.NoUDP, Kind: h.Kind})
+	d.checker.Connect(h.ID, h.Line, check.Connection{Access: h.Access, DownloadMbps: h.DownloadMbps, RTT: h.RTT, LongestStall: h.Stalls.For[1], NoUDP: h.NoUDP, Kind: h.Kind, WiFi: h.WiFi})
 	d.hosts = append(d.hosts, h)
 	d.world.AddHost(h.Host)
 	for _, cut := range d.cutOff {

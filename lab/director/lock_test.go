@@ -63,7 +63,6 @@ func TestALockedProgramGoesSilentAtOnce(t *testing.T) {
 func TestAScenarioOfThePastIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		chain + "rewind = [{ at_s = 30, share = 0.3, to_s = [5, 10], for_s = 9 }]":            "[[rewind]]",
-		chain + "expect = ['replay.start_s.p99 <= 4']":                                        "limits on replay",
 		"crowd = [{ count = 1, replay_from_s = [5, 9], upload = [{ share = 1, mbps = 1 }] }]": "replay_from_s",
 	} {
 		s := parse(t, text)

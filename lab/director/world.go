@@ -62,10 +62,12 @@ type World interface {
 const (
 	FeatureNAT    = "unreachable"
 	FeatureSteady = "steady"
-	FeatureIngest = "ingest"
-	FeatureFetch  = "fetch"
-	FeatureBackup = "backup"
-	FeatureNoUDP  = "udp = false"
+	// FeaturePageReplays is a crowd of browsers that comes for the replay.
+	FeaturePageReplays = "replay_from_s in a browser"
+	FeatureIngest      = "ingest"
+	FeatureFetch       = "fetch"
+	FeatureBackup      = "backup"
+	FeatureNoUDP       = "udp = false"
 )
 
 // Host is a computer with its line and its address.
@@ -108,11 +110,13 @@ type Process struct {
 	Host       check.HostID
 	Kind       scenario.Kind // empty for an origin
 	WiFi       scenario.WiFi // its host's
+	Agrees     bool          // its user says yes if the page asks for help
 	Seat       int           // which of its host's peers this is, from 0
 	UploadMbps float64       // what a relay is told of its line; others measure theirs
 	KeepBytes  int64         // on its command line, which no fault changes
 	Steady     bool          // its computer has been on through a night
 	Backup     bool          // it is the backup origin
+	Replays    bool          // it is the replay's page. A program asks for a place whatever its person watches.
 	Traits
 }
 
@@ -124,6 +128,8 @@ type Traits struct {
 	Skew     time.Duration // how far its wall clock is off
 	DiskFull bool
 	Starved  bool // of processor time
+	Slowed   bool // a page runs at a cheap phone's speed
+	LeftWiFi bool // a phone has gone over to mobile data
 	// Misbehaviours holds those of scenario.Misbehaviours that it practises,
 	// perhaps twice. It is never changed in place.
 	Misbehaviours []scenario.Action

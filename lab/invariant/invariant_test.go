@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
@@ -49,7 +50,7 @@ func (r *relay) receive(lane wire.ConnID, m wire.Message) {
 // send ends a step with the given messages.
 func (r *relay) send(lane wire.ConnID, messages ...wire.Message) {
 	for _, m := range messages {
-		r.watch.Sent(r.now, &wire.Packet{Local: lane, Msg: m})
+		r.watch.Sent(r.now, &wire.Packet{Local: lane, Msg: m, Data: wire.Data{Pos: chunk.FirstPos(1)}})
 	}
 	for _, b := range r.watch.Step(r.now, r) {
 		r.found = append(r.found, b.Kind)
@@ -129,6 +130,12 @@ var stories = []struct {
 		given := wire.Permit{Issued: 9, Code: 5}
 		r.send(0, &wire.Welcome{Offers: []wire.Offer{{Contact: wire.Contact{Way: wire.Way{Addr: choose(broken, netip.AddrPort{}, elsewhere)}}, Permit: given}}})
 		r.grant(1, wire.Attach{Permit: given}, false)
+	}},
+	{"it honours a permit that went to a peer which is not its introducer", NoPermit, func(r *relay, broken bool) {
+		batch := wire.Permit{Issued: 9, Code: 5}
+		self := wire.Offer{Contact: wire.Contact{ID: r.status.Peer}, Free: 1, Permit: batch}
+		r.send(60, &wire.Attach{Intent: choose(broken, wire.Rendezvous, wire.Standby), Self: self})
+		r.grant(1, wire.Attach{Permit: permit.Single(batch, 0)}, false)
 	}},
 	{"it gives a child's place to a joiner that brings no room", NoPermit, func(r *relay, broken bool) {
 		r.fill(4)

@@ -19,8 +19,14 @@ func budget(s *tree.Status, cost float64) int {
 
 // load returns the children that the relay means to keep, less one for each child on trial, for which another will go.
 func (w *Watch) load(now unit.Instant) (load, trials int) {
-	trials = w.leases.count(func(l *lease) bool { return l.onTrial(now) })
-	return w.leases.count(func(l *lease) bool { return l.staying(now) }) - trials, trials
+	for _, l := range w.leases {
+		if l.onTrial(now) {
+			trials++
+		} else if l.staying(now) {
+			load++
+		}
+	}
+	return load, trials
 }
 
 func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, reply *wire.Reply, evicted bool) {
@@ -28,9 +34,16 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	if m.Silent {
 		w.leases.accuse(now, m.Parent.ID)
 	}
+	owed, allowed := true, true
+	if w.OnlyFor != nil {
+		owed, allowed = w.OnlyFor(m.Self.ID)
+	}
 	switch {
 	case !m.Intent.Feeds():
 		delete(w.leases, lane)
+	case reply.Answer != wire.Granted && !owed:
+	case reply.Answer == wire.Granted && !allowed:
+		w.breach(StrangerFed, "it is a hidden origin, and gave a slot to %v, which is no server", m.Self.ID)
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
 	case w.leases[lane] == nil:

@@ -27,6 +27,7 @@ const (
 	JoinerFirst   = "joiner-before-need"
 	NeedRefused   = "need-refused"
 	SentAway      = "sent-away"
+	StrangerFed   = "stranger-fed"
 	CutOff        = "child-cut-off"
 	WrongOrder    = "wrong-child-gives-way"
 	Unbooked      = "feed-not-booked"
@@ -49,6 +50,9 @@ const heldSlots = 1
 
 // Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
 type Watch struct {
+	// OnlyFor is set for a hidden origin. Its free slots are owed only to its servers, and allowed to the other origin too.
+	OnlyFor func(identity.ID) (owed, allowed bool)
+
 	values *tuning.Values
 	self   identity.ID  // as Is or its summaries give it
 	lookAt unit.Instant // when Step next has work
@@ -95,6 +99,7 @@ func (w *Watch) Is(self identity.ID) { w.self = self }
 // Pair says that w is the small picture's node, and shares one upload with its counterpart.
 func (w *Watch) Pair(counterpart *Watch) {
 	w.counterpart, counterpart.counterpart, w.small = counterpart, w, true
+	w.OnlyFor = counterpart.OnlyFor
 }
 
 // Room returns the free slots that the node has last told its parent of. For a root, it is those that it last had.
@@ -132,7 +137,7 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	}
 	switch m := p.Msg.(type) {
 	case nil:
-		if w.leases[p.Local] == nil && !slices.Contains(w.feeds.unleased, p.Local) {
+		if !p.Data.OfThePast() && w.leases[p.Local] == nil && !slices.Contains(w.feeds.unleased, p.Local) {
 			w.feeds.unleased = append(w.feeds.unleased, p.Local)
 		}
 	case *wire.Report:
@@ -140,6 +145,10 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 			w.self = m.Summary.Self.ID
 			w.room = max(int(m.Summary.Self.Free), int(m.Summary.Self.Room)-heldSlots)
 			w.issued.addBatches(now, w.self, m.Summary.Free)
+		}
+	case *wire.Attach:
+		if m.Intent == wire.Rendezvous && !w.small && m.Self.Permit != (wire.Permit{}) { // for its introducer to hand out
+			w.issued.addBatches(now, m.Self.ID, []wire.Offer{m.Self})
 		}
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
@@ -194,7 +203,7 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 	}
 	w.follow(s)
 	w.rate, w.slots = s.Rate, s.SafeSlots
-	if s.Origin.Run != 0 {
+	if s.Origin.Run != 0 && w.OnlyFor == nil {
 		w.room = s.SafeSlots - len(s.Children) - heldSlots
 	}
 	var urgent []*lease

@@ -19,6 +19,7 @@ import (
 	"umbra/internal/app/site"
 	"umbra/internal/net/invite"
 	"umbra/lab/browser"
+	"umbra/lab/director"
 	"umbra/lab/fabric"
 	"umbra/lab/scenario"
 )
@@ -36,6 +37,40 @@ func (o Hide) carryOut(p *Part) {
 		}
 		return nil
 	})
+}
+
+// cheapPhone is the share of the time for which a slowed browser runs. Chromium's tools rate a cheap phone at about a quarter of a server's core.
+const cheapPhone = 0.3
+
+// pageTraits is what faults have done to a browser. Only its host's jobs use it.
+type pageTraits struct {
+	slowed, leftWiFi bool
+	endSlowing       func() // nil unless it is being slowed
+}
+
+func (pr *process) alterPage(traits director.Traits) {
+	if pr.observer == nil {
+		return
+	}
+	if traits.LeftWiFi && !pr.page.leftWiFi {
+		pr.observer.LeaveWiFi()
+	}
+	pr.page.slowed, pr.page.leftWiFi = traits.Slowed, traits.LeftWiFi
+	pr.pace()
+}
+
+// pace begins or ends the slowing of a browser. That would wake one which is paused or locked.
+func (pr *process) pace() {
+	switch slow := pr.page.slowed && !pr.paused.Load() && !pr.stopped.Load(); {
+	case slow && pr.page.endSlowing == nil:
+		ctx, cancel := context.WithCancel(pr.ctx)
+		var slowing sync.WaitGroup
+		slowing.Go(func() { browser.Slow(ctx, cheapPhone, pr.cmd.Process.Pid) })
+		pr.page.endSlowing = func() { cancel(); slowing.Wait() }
+	case !slow && pr.page.endSlowing != nil:
+		pr.page.endSlowing()
+		pr.page.endSlowing = nil
+	}
 }
 
 // writeSite has umbra write its page. That may take a compiler many seconds, so it is done before the run, for a link that leads nowhere.
@@ -72,7 +107,14 @@ func (pr *process) prepareBrowser(link string) (watch func(*sync.WaitGroup), err
 		return nil, err
 	}
 	if pr.Kind == scenario.Phone {
-		files = files.WithScript(browser.OnConnection(connectionTypes[pr.WiFi]))
+		pose := browser.Phone{Connection: connectionTypes[pr.WiFi], Answer: "no"}
+		if pr.Agrees && !pr.LeftWiFi {
+			pose.Answer = "yes"
+		}
+		if pr.LeftWiFi && pose.Connection != "" {
+			pose.Connection = connectionTypes[scenario.MobileData]
+		}
+		files = files.WithScript(pose.Script())
 	}
 	pr.observer, pr.site = browser.NewObserver(files), listener
 	server := &http.Server{Handler: pr.observer}

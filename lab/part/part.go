@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"umbra/internal/app/site"
+	"umbra/internal/net/forward"
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -190,7 +191,7 @@ func (o Pong) carryOut(p *Part) {
 
 func kindOf(first byte) fabric.Kind {
 	const dtlsData = 23 // a data channel to or from a browser
-	if first == dtlsData {
+	if first == dtlsData || first == forward.FirstByte {
 		return fabric.Opaque
 	}
 	switch wire.Classify(first) {

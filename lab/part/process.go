@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,8 @@ type process struct {
 	kill             func()
 	stopped, paused  atomic.Bool // by the scenario
 	starved          atomic.Bool
+	looksBack        atomic.Bool
+	page             pageTraits
 
 	// traits holds the newest change that the process has not been told of.
 	traits chan director.Traits
@@ -95,6 +98,7 @@ func (o Start) start(h *host) error {
 		pr.kill()
 		return fmt.Errorf("start process %d: %w", o.ID, err)
 	}
+	pr.alterPage(o.Traits)
 	p.mu.Lock()
 	p.running[o.ID] = pr
 	p.starts.Add(p.now() - o.At)
@@ -111,12 +115,22 @@ func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	port := fmt.Sprint(":", FirstPort+o.Seat)
 	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
-		args := append([]string{"origin", "--advertise", advertised(line, FirstPort+o.Seat), "--rtmp", "off", "--stream", rate(s.Source.Stream.Mbps)}, common...)
+		args := append([]string{"origin", "--rtmp", "off", "--stream", rate(s.Source.Stream.Mbps)}, common...)
+		if len(o.Servers) > 0 {
+			args = append(args, "--server", strings.Join(o.Servers, ","))
+		} else {
+			args = append(args, "--advertise", advertised(line, FirstPort+o.Seat))
+		}
 		if small := s.Source.Stream.SmallMbps; small > 0 { // otherwise it offers none, since the chunks hold no video
 			args = append(args, "--small", rate(small))
 		}
+		if e := s.Expects; e != nil && o.ID == 0 { // later runs and the backup have to remember it, or hear of it
+			args = append(args, "--expect", fmt.Sprint(e.Viewers), "--expect-at", fmt.Sprintf("in %.0f s", (e.At.D()-o.At).Seconds()))
+		}
 		if o.Backup {
 			return append(args, "--upload", rate(s.BackupMbps), "--backup", o.Link)
+		} else if o.BackupLine != nil && len(o.Servers) > 0 {
+			args = append(args, "--no-backup") // the link needs the room for the backup's own address
 		} else if o.BackupLine != nil {
 			args = append(args, "--advertise", advertised(*o.BackupLine, FirstPort))
 		}
@@ -124,7 +138,7 @@ func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	}
 	args := append([]string{"watch"}, common...)
 	if o.Kind == scenario.Relay {
-		args = append([]string{"relay", "--upload", rate(o.UploadMbps)}, common...)
+		args = append([]string{"relay", "--upload", rate(o.UploadMbps), "--pass", o.Pass}, common...)
 	}
 	if o.KeepBytes > 0 {
 		args = append(args, "--keep", sizeOf(o.KeepBytes))
@@ -225,6 +239,7 @@ func (p *Part) onProcess(d director.Process, job func(*process) error) {
 func (o Stop) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {
 		pr.stopped.Store(true)
+		pr.pace()
 		if o.How == scenario.Quit {
 			pr.quit()
 			return nil
@@ -269,6 +284,7 @@ func (pr *process) signal(s syscall.Signal) {
 func (o Pause) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {
 		pr.paused.Store(o.On)
+		pr.pace()
 		if o.On {
 			pr.signal(syscall.SIGSTOP)
 		} else {
@@ -281,6 +297,7 @@ func (o Pause) carryOut(p *Part) {
 func (o Alter) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {
 		pr.starved.Store(o.Starved)
+		pr.alterPage(o.Traits)
 		if p.Umbra.Switches {
 			replace(pr.traits, o.Traits)
 		}

@@ -31,10 +31,12 @@ type Setup struct {
 	Source        scenario.Scenario
 	OriginMbps    float64
 	BackupMbps    float64
-	MaxUploadMbps float64 // each viewer's --max-upload; zero for none
+	Expects       *scenario.Expects // what the first origin is told at its first start, or nil
+	MaxUploadMbps float64           // each viewer's --max-upload; zero for none
 	// Rollbacks and Fills say that disks must be ready for those faults.
 	Rollbacks, Fills bool
 	Browsers         bool // some viewers run in one
+	Past             bool // some watch the past, so each program's page counts as open
 }
 
 // Pong answers a Ping with the conductor's clock.
@@ -56,6 +58,15 @@ type Start struct {
 	Key []byte
 	// BackupLine, unless it is nil, is for the first origin to name in the link.
 	BackupLine *fabric.Line
+	// Servers are those behind which a hidden origin stays, and Pass is what such a server is given.
+	Servers []string
+	Pass    string
+}
+
+// GoBack has a program's page watch the show from a time on. It returns to live after Lasts, unless that is zero.
+type GoBack struct {
+	director.Process
+	To, Lasts time.Duration
 }
 
 // Hide tells a page that it is no longer in view.
@@ -145,6 +156,7 @@ type Remark struct{ Text string }
 type OriginUp struct {
 	Link string
 	Key  []byte // its key file
+	Pass string // for its servers
 }
 
 // Status is what a process said of itself.
@@ -153,8 +165,10 @@ type Status struct {
 	At           time.Duration
 	Name, Parent string
 	SmallParent  string
+	PastParent   string
 	AlsoFrom     []string
 	UploadMbps   float64
+	Relaying     string // a page's only, in words for the trace
 	Counters     Counters
 	ArchiveLink  string               // the origin's only
 	PushedBytes  int64                // likewise: the pieces that it has sent
@@ -232,7 +246,7 @@ type Final struct {
 
 func init() {
 	for _, message := range []any{
-		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, Hide{}, Stop{}, Pause{}, Alter{}, Rot{}, Pledge{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
+		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, GoBack{}, Hide{}, Stop{}, Pause{}, Alter{}, Rot{}, Pledge{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
 		Ping{}, Ready{}, Failure{}, Remark{}, OriginUp{}, Status{}, Added{}, Archived{}, Ingested{}, Fetched{}, Second{}, Final{}, check.Observation{},
 	} {
 		gob.Register(message)

@@ -17,10 +17,13 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/fleet"
 	"umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
 	"umbra/lab/director"
+	"umbra/lab/scenario"
 )
 
 const (
@@ -65,11 +68,16 @@ func (pr *process) readEvents(stdout io.Reader, watchers *sync.WaitGroup) {
 				if !pr.Backup {
 					key, err := os.ReadFile(filepath.Join(pr.disk.dir, keyFile))
 					p.failIf(err)
-					p.note(OriginUp{e.Link, key})
+					parsed, err := datadir.ReadKey(pr.disk.dir, datadir.OriginKey)
+					p.failIf(err)
+					p.note(OriginUp{e.Link, key, fleet.PassOf(parsed.Seed, e.Token).String()})
 				}
 				watchers.Go(func() { pr.feed(a) })
 			} else {
 				watchers.Go(func() { pr.watchPlayed(a) })
+				if p.setup.Past && pr.Kind != scenario.Relay {
+					watchers.Go(func() { pr.tell(a, http.MethodGet, "/past/played", nil) }) // it then keeps what it plays
+				}
 			}
 		}
 	})
@@ -140,12 +148,12 @@ func (pr *process) pollStatus(a *api) {
 		select {
 		case <-tick.C:
 		case t := <-pr.traits:
-			pr.tell(a, "/lab", switchesOf(t))
+			pr.tell(a, http.MethodPost, "/lab", switchesOf(t))
 		case size := <-pr.pledges:
 			if size == 0 {
-				pr.tell(a, "/control/retire", []byte("{}"))
+				pr.tell(a, http.MethodPost, "/control/retire", []byte("{}"))
 			} else {
-				pr.tell(a, "/control/keep", fmt.Appendf(nil, `{"size":%q}`, sizeOf(size)))
+				pr.tell(a, http.MethodPost, "/control/keep", fmt.Appendf(nil, `{"size":%q}`, sizeOf(size)))
 			}
 		case <-pr.ctx.Done():
 			return
@@ -160,7 +168,13 @@ func (pr *process) readStatus(a *api) {
 		UploadMbps   float64  `json:"upload_mbps"`
 		Counters     Counters
 		SmallParent  string `json:"small_parent"`
-		Archive      struct {
+		Past         struct{ Parent string }
+		Slots        int
+		Relaying     *struct {
+			WhyNot     string `json:"why_not"`
+			MostCopies int    `json:"most_copies"`
+		}
+		Archive struct {
 			Link        string
 			PushedBytes int64 `json:"pushed_bytes"`
 		}
@@ -173,7 +187,12 @@ func (pr *process) readStatus(a *api) {
 		pr.part.failIf(errors.Join(errors.New("cannot read /status"), err))
 		return
 	}
-	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, SmallParent: s.SmallParent, AlsoFrom: s.AlsoFrom, UploadMbps: s.UploadMbps, Counters: s.Counters}
+	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, SmallParent: s.SmallParent, PastParent: s.Past.Parent, AlsoFrom: s.AlsoFrom, UploadMbps: s.UploadMbps, Counters: s.Counters}
+	if r := s.Relaying; r != nil && r.WhyNot != "" {
+		status.Relaying = "does not relay: " + r.WhyNot
+	} else if r != nil {
+		status.Relaying = fmt.Sprintf("has %d slots, and time for %d copies", s.Slots, r.MostCopies)
+	}
 	if pr.IsOrigin() {
 		status.ArchiveLink, status.PushedBytes = s.Archive.Link, s.Archive.PushedBytes
 		status.Figures = figuresIn(text)
@@ -182,8 +201,8 @@ func (pr *process) readStatus(a *api) {
 }
 
 // tell waits for a frozen process: the request is answered when it wakes.
-func (pr *process) tell(a *api, path string, body []byte) {
-	answer, err := a.open(pr.ctx, http.MethodPost, path, bytes.NewReader(body))
+func (pr *process) tell(a *api, method, path string, body []byte) {
+	answer, err := a.open(pr.ctx, method, path, bytes.NewReader(body))
 	if err == nil {
 		answer.Close()
 	} else if !errors.Is(err, context.Canceled) && !pr.stopped.Load() {

@@ -25,6 +25,9 @@ var Takeovers = map[string][]Cut{
 	"its first chunk has nothing new":             {{1, 0, 6}, {2, 2, 4}, {2, 4, 10}, {2, 10, 30}},
 	"its first chunk ends at an earlier keyframe": {{1, 0, 14}, {2, 8, 10}, {2, 10, 30}},
 	"it begins at a keyframe within a chunk":      {{1, 0, 14}, {2, 10, 20}, {2, 20, 30}},
+	"their chunks alternate":                      {{1, 0, 8}, {1, 8, 17}, {2, 10, 20}, {1, 17, 27}, {2, 20, 30}},
+	"one chunk lies across a keyframe":            {{1, 0, 10}, {2, 7, 16}, {1, 10, 20}, {1, 20, 30}},
+	"its first keyframe's chunk has nothing new":  {{1, 0, 14}, {2, 10, 12}, {2, 12, 30}},
 }
 
 // Seq returns a number for the cut at an index of its list.

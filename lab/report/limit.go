@@ -22,12 +22,6 @@ func CheckLimit(text string) error {
 	return err
 }
 
-// Limits reports whether text is a limit on one of the figures under a key of the report.
-func Limits(text, key string) bool {
-	l, err := parseLimit(text)
-	return err == nil && (strings.HasPrefix(l.left, key+".") || strings.HasPrefix(l.right, key+"."))
-}
-
 func parseLimit(text string) (limit, error) {
 	parts := limitSyntax.FindStringSubmatch(strings.ToLower(text))
 	if parts == nil {

@@ -63,7 +63,8 @@ type Report struct {
 
 	MeteredRelayedMB float64 `json:"metered_relayed_mb"` // of either picture, by phones on mobile data
 	OriginStrangers  int     `json:"origin_strangers"`   // peers other than relays that learnt a hidden origin's address
-	// Replay is in no report, since no scenario with a replay can be played. It gives limits their keys.
+	PhoneParents     int     `json:"phone_parents"`      // phones that have fed a viewer
+	// Replay is nil if nobody watched the past.
 	Replay *Replay `json:"replay,omitempty"`
 
 	// Figures says how true the origin's own counts were: watching, behind, queue and archived.
@@ -159,6 +160,7 @@ type UploadUse struct {
 
 // Replay says how those fared who watched the past.
 type Replay struct {
+	Viewers        int     `json:"viewers"`
 	StartS         Delay   `json:"start_s"`
 	StallShare     float64 `json:"stall_share"`
 	FullShare      float64 `json:"full_share"`

@@ -60,6 +60,10 @@ func (r *Report) figures() []figure {
 	add("tree", "depth mean %.2f (best %.2f), max %d; %.2f moves a departure, %.2f a minute watched",
 		r.Depth.Mean, r.Depth.BestMean, r.Depth.Max, r.MovesPerDeparture, r.MovesPerViewerMin)
 	add("traffic", "origin peak %.1f Mbps, control peak %.2f Mbps; overhead %.1f%%", r.OriginMbps.Peak, r.OriginMbps.ControlPeak, 100*r.Overhead)
+	if p := r.Replay; p != nil {
+		add("past", "%d watched it; first picture p50 %.2f s, p99 %.2f s; %.4f waiting, %.3f in full; %.4f lost their place",
+			p.Viewers, p.StartS.P50, p.StartS.P99, p.StallShare, p.FullShare, p.LostPlaceShare)
+	}
 	rec := r.Recovery
 	add("recovery", "%.1f s after the last fault; %d behind and %d waiting at the end; last slow join at %.0f s",
 		rec.BackWithinS, rec.BehindAtEnd, rec.WaitingAtEnd, rec.LastSlowJoinS)

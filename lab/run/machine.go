@@ -67,8 +67,9 @@ func (c *conductor) connect(ctx context.Context) {
 		m.outbox <- part.Setup{
 			Machine: number, Machines: c.seenFrom(number), Hosts: s.Viewers() / len(c.Machines),
 			Source:     scenario.Scenario{Seed: s.Seed, Duration: s.Duration, Stream: s.Stream},
-			OriginMbps: s.Origin.UploadMbps, BackupMbps: backupMbps(s), MaxUploadMbps: c.MaxUploadMbps,
+			OriginMbps: s.Origin.UploadMbps, BackupMbps: backupMbps(s), MaxUploadMbps: c.MaxUploadMbps, Expects: s.Origin.Expects,
 			Rollbacks: s.Uses(scenario.Rollback), Fills: s.Uses(scenario.Fill),
+			Past:     s.WatchesThePast(),
 			Browsers: slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Kind.InBrowser() }),
 		}
 		context.AfterFunc(ctx, func() { m.Conn.Close() })

@@ -108,6 +108,7 @@ func (c *conductor) play(ctx context.Context) error {
 	c.epoch = time.Since(c.start) + director.OriginLead
 	c.machines.broadcast(part.Begin{Epoch: c.epoch})
 	c.director.StartOrigin()
+	c.world.startHidden()
 	if err := c.await(ctx, readyLimit, "the origin to be ready", func() bool { return c.world.link != "" }); err != nil {
 		return err
 	}
@@ -169,6 +170,7 @@ func (c *conductor) take(from *machine, note part.Note) {
 	case part.Ready:
 		from.ready, from.switches = true, n.Switches
 	case part.OriginUp:
+		c.world.pass = n.Pass
 		c.world.takeLink(n.Link)
 		c.world.takeKey(n.Key)
 	case part.Ingest:

@@ -20,6 +20,11 @@ import (
 // judge feeds a conductor eight made-up seconds of an origin and two viewers.
 // Both name the origin as their parent; change may spoil each second.
 func judge(t *testing.T, change func(*part.Second)) *report.Report {
+	return judgeLookingBack(t, "", change)
+}
+
+// judgeLookingBack is judge with viewers that name a parent for the past too.
+func judgeLookingBack(t *testing.T, pastParent string, change func(*part.Second)) *report.Report {
 	s, err := scenario.Parse([]byte(`
 duration_s = 8
 stream.mbps = 2
@@ -42,7 +47,7 @@ crowd = [{ count = 2, upload = [{ share = 1, mbps = 10 }] }]`))
 			proc, at := check.ProcID(id), check.Due(second)
 			status := part.Status{Proc: proc, At: at, Name: name}
 			if id > 0 {
-				status.Parent = "origin"
+				status.Parent, status.PastParent = "origin", pastParent
 				seen.Traffic = append(seen.Traffic, fabric.Traffic{Host: id, StreamFrom: map[int]int64{0: 260_000}})
 				c.take(m, check.Observation{Kind: check.SawState, Proc: proc, At: at, State: "live"})
 			}
@@ -72,6 +77,15 @@ func TestWhatOnlyTheLabSees(t *testing.T) {
 		got := strings.Join(found, "\n")
 		if !strings.HasPrefix(got, want) || len(found) != min(len(want), 1) || r.Overloaded != strings.HasPrefix(want, "overloaded") {
 			t.Errorf("want %q, got %q, with overloaded %v", want, got, r.Overloaded)
+		}
+	}
+}
+
+func TestOnlyTheNamedHolderMaySendThePastBesideTheStream(t *testing.T) {
+	for holder, want := range map[string]int{"a": 0, "origin": 1} {
+		r := judgeLookingBack(t, holder, func(s *part.Second) { s.Traffic[1].StreamFrom[1] = 260_000 })
+		if r.ViolationCount != want {
+			t.Errorf("with the past from a, and %s named for it, the violations are %v", holder, r.Violations)
 		}
 	}
 }

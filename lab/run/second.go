@@ -31,7 +31,7 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 		h.stream = t.StreamFrom
 		for sender, bytes := range t.StreamFrom {
 			c.checker.SawDownload(check.HostID(sender), check.HostID(t.Host), check.Due(s.Index), bytes-streamHeaders*t.StreamDatagrams[sender])
-			if c.world.hosts[sender].metered && h.parents[check.HostID(sender)] && !c.world.shareLine(sender, t.Host) {
+			if phone := c.world.hosts[sender]; phone.metered && check.Due(s.Index) >= phone.meteredFrom && h.parents[check.HostID(sender)] && !c.world.shareLine(sender, t.Host) {
 				c.meteredBytes += bytes // the switch takes a phone's reports on RTP for stream too, so only a parent's bytes count
 			}
 		}

@@ -5,6 +5,7 @@ package run
 import (
 	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
+	"umbra/lab/netmodel"
 	"umbra/lab/part"
 )
 
@@ -26,6 +27,7 @@ type link struct {
 	counters    part.Counters
 	uploadMbps  float64 // its own figure
 	uploadRatio float64
+	relaying    string
 }
 
 // treeCheck counts the seconds in which a viewer with a settled parent got the
@@ -82,6 +84,10 @@ func (c *conductor) takeStatus(s part.Status) {
 		l.uploadMbps = s.UploadMbps
 		c.trace(s.At, s.Proc, "takes its upload for %.2f Mbps", s.UploadMbps)
 	}
+	if s.Relaying != l.relaying {
+		l.relaying = s.Relaying
+		c.trace(s.At, s.Proc, "%s", s.Relaying)
+	}
 	if p := c.world.procs[s.Proc]; !p.IsOrigin() && c.world.hosts[p.Host].seats == 1 {
 		l.uploadRatio = s.UploadMbps / c.world.hosts[p.Host].line.UploadMbps
 	}
@@ -98,14 +104,15 @@ func (c *conductor) processNamed(name string) check.ProcID {
 	return check.NoProc
 }
 
-// holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart.
+// holdAgainstSwitch leaves out shared hosts and hidden origins, whose bytes cannot be told apart.
 func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 	h := c.world.hosts[c.world.procs[s.Proc].Host]
-	if h.seats > 1 {
+	if h.seats > 1 || h.line.Role == netmodel.Hidden {
 		return
 	}
 	named := map[check.HostID]bool{c.world.procs[l.parent].Host: true}
-	for _, name := range append(s.AlsoFrom, s.SmallParent) {
+	// To the switch, the small picture and the past look like the stream.
+	for _, name := range append(s.AlsoFrom, s.SmallParent, s.PastParent) {
 		if other := c.processNamed(name); other != check.NoProc {
 			named[c.world.procs[other].Host] = true
 		}

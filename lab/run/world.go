@@ -8,7 +8,9 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
+	"umbra/internal/net/forward"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -24,16 +26,19 @@ type world struct {
 	archive *archive // it notes here, and in sources, the stations and clients that it starts
 	sources *sources
 
-	link       string           // the origin's
-	entries    []invite.Address // that the viewers' link names besides
-	key        []byte           // the first origin's key file
-	hosts      []*host
-	procs      []director.Process
-	latest     map[check.PeerID]check.ProcID
-	partitions map[int]*partition
-	strangers  map[check.ProcID]bool // the processes that had a hidden origin's address in their link, or wrote to it
-	origins    []invite.Address      // that the link names
-	sides      uint64                // the bits that partitions in force use
+	link         string           // the origin's
+	entries      []invite.Address // that the viewers' link names besides
+	key          []byte           // the first origin's key file
+	servers      []string         // that hidden origins call
+	serversKnown bool
+	pass         string // theirs
+	hosts        []*host
+	procs        []director.Process
+	latest       map[check.PeerID]check.ProcID
+	partitions   map[int]*partition
+	strangers    map[check.ProcID]bool // the processes that had a hidden origin's address in their link, or wrote to it
+	origins      []invite.Address      // that the link names
+	sides        uint64                // the bits that partitions in force use
 }
 
 func newWorld(s *setting, a *archive, from *sources) *world {
@@ -49,6 +54,7 @@ type host struct {
 	seats             int
 	newest            check.ProcID          // that has started on it
 	metered           bool                  // it is a phone on mobile data
+	meteredFrom       time.Duration         // if it has left its Wi-Fi
 	parents           map[check.HostID]bool // the hosts that its processes have ever named as their parents'
 	station           bool                  // it adds files to the archive
 	// stream is the last second's stream data, by the host that sent it.
@@ -87,6 +93,8 @@ func (w *world) Refuses(feature string) error {
 	switch {
 	case feature == director.FeatureSteady:
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
+	case feature == director.FeaturePageReplays:
+		return errors.New("a real page's replay needs real video, which the lab's source does not make")
 	case action == scenario.End:
 		return errors.New("only the simulator ends the broadcast")
 	case w.NoArchive && slices.Contains(archival, feature):
@@ -128,6 +136,10 @@ func (w *world) AddHost(h director.Host) {
 	}
 	for _, entry := range h.Named(uint32(line.Address), part.FirstPort) {
 		w.entries = append(w.entries, invite.AddressOf(entry))
+	}
+	if h.Kind == scenario.Relay && !w.serversKnown && len(w.servers) < forward.MaxServers {
+		h.InLink = 1
+		w.servers = append(w.servers, h.Named(uint32(line.Address), part.FirstPort)[0].String())
 	}
 	w.hosts = append(w.hosts, &host{machine: m, first: h.Line, metered: h.Metered(), parents: map[check.HostID]bool{}})
 	w.hosts[h.Line].onLine = append(w.hosts[h.Line].onLine, h.ID)
@@ -185,6 +197,9 @@ func (w *world) Pause(p director.Process, on bool) {
 
 func (w *world) Alter(p director.Process) {
 	w.procs[p.ID].Traits = p.Traits
+	if h := w.hosts[p.Host]; p.LeftWiFi && !h.metered {
+		h.metered, h.meteredFrom = true, w.now()
+	}
 	w.order(p.Host, part.Alter{Process: p})
 	w.trace(w.now(), p.ID, "traits %+v", p.Traits)
 }

@@ -38,6 +38,8 @@ const (
 	Lock      Action = "lock"
 	Pause     Action = "pause"
 	Starve    Action = "starve"
+	Slow      Action = "slow"
+	Mobile    Action = "mobile"
 	Partition Action = "partition"
 	Mute      Action = "mute"
 	Throttle  Action = "throttle"
@@ -67,7 +69,7 @@ var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Relabel, Discard}
-	Actions       = slices.Concat(Stops, []Action{Lock, Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Lock, Pause, Starve, Slow, Mobile, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill, End}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

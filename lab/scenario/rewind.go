@@ -1,10 +1,6 @@
 package scenario
 
-import (
-	"slices"
-
-	"umbra/lab/report"
-)
+import "slices"
 
 // Rewind sends a Share of those watching back to a second of the show, each at a time of its own. They return to live after For.
 type Rewind struct {
@@ -22,16 +18,7 @@ func (r *Rewind) validate(p *problems) {
 	p.span("for_s", r.For, 1, maxSeconds)
 }
 
-// KeysOfThePast names what the scenario uses that needs viewers who watch the past.
-func (s *Scenario) KeysOfThePast() (keys []string) {
-	if len(s.Rewinds) > 0 {
-		keys = append(keys, "[[rewind]]")
-	}
-	if slices.ContainsFunc(s.Crowds, func(c Crowd) bool { return c.ReplayFrom != nil }) {
-		keys = append(keys, "replay_from_s")
-	}
-	if slices.ContainsFunc(s.Expect, func(limit string) bool { return report.Limits(limit, "replay") }) {
-		keys = append(keys, "limits on replay")
-	}
-	return keys
+// WatchesThePast reports whether anybody in the scenario goes back, or comes for the replay.
+func (s *Scenario) WatchesThePast() bool {
+	return len(s.Rewinds) > 0 || slices.ContainsFunc(s.Crowds, func(c Crowd) bool { return c.ReplayFrom != nil })
 }

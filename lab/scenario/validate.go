@@ -199,7 +199,7 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	p.within("with", f.With, 0, 1)
 	p.require(f.With == 0 || f.Do == Partition, "with goes with partition only")
 	p.span("for_s", f.For, 0, maxSeconds)
-	p.require(f.For == Range{} || f.Do != Readdress && f.Do != Rot && f.Do != Lock, "%s cannot be undone: leave for_s out", f.Do)
+	p.require(f.For == Range{} || f.Do != Readdress && f.Do != Rot && f.Do != Lock && f.Do != Mobile, "%s cannot be undone: leave for_s out", f.Do)
 	if f.Every != (Range{}) {
 		p.span("every_s", f.Every, 0.1, maxSeconds)
 	}

@@ -3,7 +3,9 @@ package sim
 import (
 	"math"
 	"net/netip"
+	"slices"
 
+	"umbra/internal/net/forward"
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
@@ -91,7 +93,23 @@ func (s *simulation) origins(origin netip.AddrPort) []netip.AddrPort {
 			origins = append(origins, inIPv6(addr))
 		}
 	}
-	return origins
+	return s.withDoors(origins)
+}
+
+// withDoors puts doors in the place of a hidden origin's addresses. A hidden first origin names the backup's doors before there is a backup.
+func (s *simulation) withDoors(origins []netip.AddrPort) []netip.AddrPort {
+	var first, backup []netip.AddrPort
+	if s.hidden[check.OriginHost] {
+		first = s.doors(forward.First)
+	}
+	if s.hidden[check.BackupHost] || first != nil && s.scenario.Backup == nil {
+		backup = s.doors(forward.Backup)
+	}
+	doors, open := forward.InLinkOrder(first, backup), slices.DeleteFunc(origins, s.isHiddenOrigin)
+	if first == nil {
+		return append(open, doors...)
+	}
+	return append(doors, open...)
 }
 
 // lineName tells the host's line from the others at its address, as its router's hardware address would.

@@ -19,6 +19,7 @@ import (
 type archivist struct {
 	host    *host
 	process *process // nil for a client, and once the live part has quit
+	tunnels *tunnels // the process's, or nil
 	tasks   *coop.Scheduler
 	stack   *quicmodel.Stack
 	ctx     context.Context
@@ -113,8 +114,10 @@ func (a *archivist) Number() uint64 {
 	return uint64(a.host.id)<<40 | uint64(a.host.sent)
 }
 
-func (a *archivist) FreePort() uint16 {
-	for h := a.host; ; {
+func (a *archivist) FreePort() uint16 { return a.host.freePort() }
+
+func (h *host) freePort() uint16 {
+	for {
 		if h.lastPort = max(h.lastPort+1, firstFreePort); h.archivistAt(h.lastPort) == nil {
 			return h.lastPort
 		}
@@ -141,19 +144,29 @@ func (a *archivist) Resolve(address invite.Address) netip.AddrPort {
 }
 
 func (a *archivist) Send(from uint16, to netip.AddrPort, d *quicmodel.Datagram) {
-	h := a.host
-	size, at, sent := h.transmitDatagram(from, to, d)
+	if t := a.tunnels; from == firstPort && t.takes(to) {
+		t.send(to, cargo{quic: d})
+	} else {
+		a.host.transmitArchives(passage{port: from}, to, d, a.adding > 0)
+	}
+}
+
+// transmitArchives is transmitDatagram with the accounts. adding says that the host is a station.
+func (h *host) transmitArchives(by passage, to netip.AddrPort, d *quicmodel.Datagram, adding bool) {
+	size, at, sent := h.transmitDatagram(by, to, d)
 	if !sent {
 		return
 	}
 	h.use.add(archiveUse, size)
 	work := &h.shard.worker.work
-	if work.ArchiveBytes += int64(size); a.adding > 0 {
+	if d == nil {
+		work.ControlBytes += int64(size)
+	} else if work.ArchiveBytes += int64(size); adding {
 		work.SourceBytes += int64(size)
 	}
 	if h.id == check.OriginHost && at >= 0 && at < h.sim.end {
 		second := &h.shard.worker.traffic[at/time.Second]
-		if second.Origin += int64(size); !d.Push {
+		if second.Origin += int64(size); d == nil || !d.Push {
 			second.OriginControl += int64(size)
 		}
 	}

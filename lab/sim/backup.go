@@ -4,6 +4,8 @@ import (
 	"hash/crc32"
 	"net/netip"
 
+	"umbra/internal/net/forward"
+	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -30,7 +32,15 @@ func (s *simulation) broadcasterConfig(p *process, spec director.Process, origin
 	if spec.Backup {
 		config.Backup, config.Addr, config.Upload = true, backupAddress, rateOf(s.scenario.Backup.UploadMbps)
 	}
+	if s.hidden[p.host.id] {
+		config.Addr = s.doors(forward.SeatOf(spec.Backup))[0]
+	}
 	p.keepDecisions(&config)
+	if e := s.scenario.Origin.Expects; e != nil && p.id == 0 { // later runs and the backup have to remember it, or hear of it
+		word := decision.Expectation{Viewers: e.Viewers, AtMS: int64(firstChunkAt.Add(e.At.D())) / 1e6}
+		config.Decisions = config.Decisions.Merge(config.Decisions.Next(p.now(), decision.Expected, word.Value()))
+		config.OnDecisions(config.Decisions)
+	}
 	return config
 }
 

@@ -25,6 +25,18 @@ func TestStrangersBusyLinesCostNoFullPicture(t *testing.T) {
 	knownbug.Open(t, "If many viewers at a carrier's address have full lines at once, others there can get the small picture though their own lines are free.", seen)
 }
 
+// Each phone has a line of its own. The queue that they all meet is at the servers, and is gone eight seconds before the measurement begins.
+func TestPhonesAtACarriersAddressGetOverTheirServersSag(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s := buildings{
+		servers: 2, small: true, crowd: `kind = "phone", count = 60, per_address = 60, download_mbps = 1.5, arrive_s = [10, 55]`,
+		faults: `{at_s = 30, do = "throttle", who = "crowd:servers", count = 2, mbps = 2, for_s = 4}`, expect: []string{"dark_share <= 0.001"},
+	}.scenario(t)
+	s.Origin.UploadMbps, s.MeasureFrom = 6, 42
+	knownbug.Open(t, "If the small picture comes too slowly to many phones at a carrier's address, they take that for one full line, and some stay dark for a minute or more.", missOnAnySeed(t, s, Options{Workers: 1}))
+}
+
 func TestPhonesAloneOnALineAllKeepAPicture(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)

@@ -22,6 +22,8 @@ const (
 	maxHeld            = 6
 	openTimeout        = 6 * time.Second
 	idleTimeout        = 8 * time.Second
+	// staleAfter is how long a link to a browser may leave a datagram unanswered. It is then made anew for the next dial, since that page may have been reloaded.
+	staleAfter = 2 * time.Second
 	// sweepEvery is how often a carrier frees the links that have expired.
 	sweepEvery = 2 * time.Second
 	// A browser and a program try TCP after these waits.
@@ -43,7 +45,8 @@ type carrier struct {
 	p      *process
 	traits nat.Traits
 	noUDP  bool
-	phone  bool // it takes RTP and answers on a data channel, as Safari must
+	// byChannel says that it takes RTP and answers on a data channel, as Safari must. Only Chrome tells of its Wi-Fi, so any other phone counts as that.
+	byChannel bool
 	// links has the busy ones in front. At most one for each address has not expired.
 	links   []*link
 	sweepAt time.Duration
@@ -57,6 +60,7 @@ type link struct {
 	addr          netip.AddrPort
 	began, sentAt time.Duration
 	opened        time.Duration // or never
+	unanswered    time.Duration // when the first datagram since the last received one left, or never
 	held          []wire.Packet
 	handshake
 	introduction wire.Message // for via, once the port is known
@@ -78,14 +82,15 @@ func wrappingOf(h director.Host) (bytes uint8) {
 }
 
 // fitCarrier completes a viewer's configuration.
-func (p *process) fitCarrier(kind scenario.Kind, config *tree.ViewerConfig) {
+func (p *process) fitCarrier(spec director.Process, config *tree.ViewerConfig) {
+	kind := spec.Kind
 	if !kind.InBrowser() && !p.host.noUDP {
 		return
 	}
 	phone := kind == scenario.Phone && !p.host.sim.PhonesRelay
-	p.carrier = &carrier{p: p, traits: nat.Traits{Browser: kind.InBrowser()}, noUDP: p.host.noUDP, phone: phone}
+	p.carrier = &carrier{p: p, traits: nat.Traits{Browser: kind.InBrowser()}, noUDP: p.host.noUDP, byChannel: phone && spec.WiFi != scenario.WiFiTold}
 	if config.Carrier = p.carrier; kind.InBrowser() {
-		config.Carrier, config.Leaf, config.Line = browser{p.carrier}, phone, 0
+		config.Carrier, config.Phone, config.Line = browser{p.carrier}, phone, 0
 	}
 }
 
@@ -112,7 +117,7 @@ func (l *link) expired(now time.Duration) bool {
 
 func (c *carrier) add(addr netip.AddrPort) *link {
 	now := c.p.host.now
-	l := &link{addr: addr, began: now, sentAt: now, opened: never}
+	l := &link{addr: addr, began: now, sentAt: now, opened: never, unanswered: never}
 	c.links = append(c.links, l)
 	return l
 }
@@ -133,7 +138,7 @@ func (c *carrier) dial(addr, via netip.AddrPort, introduce wire.Message) *link {
 	if c.traits.Browser {
 		l.flights, wait = slices.Concat(l.flights, rtpFlights), wait+makeConnection
 	}
-	if c.phone {
+	if c.byChannel {
 		l.flights = slices.Concat(l.flights, channelFlights)
 	}
 	c.p.after(wait, func() { c.fly(l) })
@@ -152,7 +157,7 @@ func (c *carrier) send(packet *wire.Packet) {
 	switch {
 	case l == nil:
 	case l.open():
-		l.sentAt = c.p.host.now
+		l.sentAt, l.unanswered = c.p.host.now, min(l.unanswered, c.p.host.now)
 		c.p.host.transmit(c.p, packet)
 	default:
 		l.held = slices.DeleteFunc(l.held, func(earlier wire.Packet) bool {
@@ -167,6 +172,7 @@ func sameKind(a, b wire.Message) bool { return reflect.TypeOf(a) == reflect.Type
 func (c *carrier) open(l *link) {
 	l.opened, l.sentAt, c.traits.OverTCP = c.p.host.now, c.p.host.now, c.noUDP
 	for i := range l.held {
+		l.unanswered = l.opened
 		c.p.host.transmit(c.p, &l.held[i])
 	}
 	l.held = nil
@@ -178,6 +184,7 @@ func (c *carrier) admits(packet *wire.Packet, size int) bool {
 	if l == nil || !l.open() {
 		return false
 	}
+	l.unanswered = never
 	if l.window == nil || packet.Msg != nil {
 		return true
 	}
@@ -213,6 +220,9 @@ func (b browser) Connect(peer *wire.Contact, nonce uint32) {
 		return
 	}
 	l := b.at(peer.Addr)
+	if l != nil && l.unanswered <= b.p.host.now-staleAfter {
+		l.sentAt, l = l.sentAt-2*idleTimeout, nil
+	}
 	if l == nil {
 		if l = b.add(peer.Addr); !peer.Via.IsValid() {
 			return
@@ -236,7 +246,7 @@ func (b browser) tell(l *link, via netip.AddrPort, m wire.Message) {
 
 func (b browser) Signalled(peer netip.AddrPort, s *wire.Session) {
 	if l := b.at(peer); l != nil && l.flights == nil && !l.open() {
-		if l.flights = browserFlights; b.phone {
+		if l.flights = browserFlights; b.byChannel {
 			l.flights = slices.Concat(l.flights, channelFlights)
 		}
 		b.fly(l)
@@ -244,7 +254,7 @@ func (b browser) Signalled(peer netip.AddrPort, s *wire.Session) {
 }
 
 func (b browser) Knocked(introducer netip.AddrPort, m *wire.Knock) {
-	if m.Session != nil && (b.phone || b.noUDP) {
+	if m.Session != nil && (b.p.page != nil && !b.p.page.relays || b.noUDP) {
 		return
 	}
 	l := b.at(m.Addr)

@@ -101,3 +101,21 @@ func TestAWeakHeadDoesNotDarkenItsBuilding(t *testing.T) {
 		})
 	}
 }
+
+// The head turns to the small picture when its relay sags. The screens that join later have seen nothing of that themselves.
+func TestScreensDoNotBlameTheirLineForTheirHeadsSlowRelay(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	given := reasonsGiven(t, 6, `
+		duration_s = 70
+		origin = {upload_mbps = 4}
+		network = {rtt_ms = [2, 10]}
+		crowd = [
+			{name = "volunteer", count = 1, arrive_s = 0, upload = [{share = 1, mbps = 20}]},
+			{count = 5, per_line = 5, download_mbps = 100, unreachable = 1, arrive_s = [4, 60], upload = [{share = 1, mbps = 1}]},
+		]
+		fault = [{at_s = 25, do = "throttle", who = "crowd:volunteer", mbps = 1}]`)
+	if given[pictures.SlowLine] > 0 || given[pictures.SlowStream] == 0 {
+		t.Errorf("they gave these reasons, for so many seconds: %v", given)
+	}
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/bits"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -106,9 +107,10 @@ type worker struct {
 	outboxes     [2][][]letter // by turn and by the receiver's shard
 	spare        []*event
 	mostSpare    int
-	meteredBytes int64       // of stream, sent over mobile data
-	packet       wire.Packet // the one being handed to a process
-	running      []int32     // the places of the hosts that must run in this window
+	meteredBytes int64            // of stream, sent over mobile data
+	packet       wire.Packet      // the one being handed to a process
+	addresses    []netip.AddrPort // in that packet
+	running      []int32          // the places of the hosts that must run in this window
 
 	traffic  []check.Traffic
 	counters tree.Counters
@@ -132,7 +134,7 @@ func (w *worker) newEvent() *event {
 func (w *worker) recycle(e *event) {
 	e.letters--
 	if e.letters == 0 && len(w.spare) < w.mostSpare {
-		e.act, e.packet.Msg, e.packet.Data.Bytes, e.packet.Data.Of, e.quic = nil, nil, nil, nil, nil
+		e.act, e.packet.Msg, e.packet.Data.Bytes, e.packet.Data.Of, e.quic, e.frame = nil, nil, nil, nil, nil, nil
 		w.spare = append(w.spare, e)
 	}
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"net/netip"
-	"reflect"
 	"slices"
 
 	"umbra/internal/net/wire"
@@ -25,7 +24,9 @@ func (p *process) learns(addrs ...netip.AddrPort) {
 // learnsFrom takes a packet that the process has received.
 func (p *process) learnsFrom(packet *wire.Packet) {
 	if p.mayLearn() {
-		p.learns(appendAddresses([]netip.AddrPort{packet.Addr}, reflect.ValueOf(packet.Msg))...)
+		found := &p.host.shard.worker.addresses
+		*found = appendAddresses(append((*found)[:0], packet.Addr), packet.Msg)
+		p.learns(*found...)
 	}
 }
 
@@ -36,32 +37,4 @@ func (s *simulation) isHiddenOrigin(addr netip.AddrPort) bool {
 	e := netmodel.EndpointOf(addr)
 	host := int(e.IP & hostMask)
 	return !e.IsPrivate() && e.IP>>24 >= firstNetwork && host < len(s.hidden) && s.hidden[host]
-}
-
-// appendAddresses finds the addresses anywhere in a message, so that one with new fields needs no change here.
-func appendAddresses(found []netip.AddrPort, v reflect.Value) []netip.AddrPort {
-	switch v.Kind() {
-	case reflect.Pointer, reflect.Interface:
-		return appendAddresses(found, v.Elem())
-	case reflect.Slice, reflect.Array:
-		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
-			found = appendAddresses(found, v.Index(i))
-		}
-	case reflect.Struct:
-		if !v.CanInterface() {
-			break
-		}
-		switch value := v.Interface().(type) {
-		case netip.AddrPort:
-			return append(found, value)
-		case netip.Addr:
-			return append(found, netip.AddrPortFrom(value, 0))
-		case wire.Server:
-			return append(found, value.Addr())
-		}
-		for i := range v.NumField() {
-			found = appendAddresses(found, v.Field(i))
-		}
-	}
-	return found
 }

@@ -12,11 +12,13 @@ import (
 
 // smallerClaims are large scenarios that need more than a scale to be played small. All their limits still hold.
 var smallerClaims = map[string]func(*scenario.Scenario) error{
-	"alert-small":  func(s *scenario.Scenario) error { return s.Scale(0.03) },
-	"restart-rush": func(s *scenario.Scenario) error { return s.Scale(0.001) },
-	"school-lab":   func(s *scenario.Scenario) error { return s.Scale(0.5) },
-	"origin-sags":  func(s *scenario.Scenario) error { return s.Scale(0.07) },
-	"crowd-lab":    func(*scenario.Scenario) error { return nil },
+	"alert-small":   func(s *scenario.Scenario) error { return s.Scale(0.03) },
+	"restart-rush":  func(s *scenario.Scenario) error { return s.Scale(0.001) },
+	"school-lab":    func(s *scenario.Scenario) error { return s.Scale(0.5) },
+	"origin-sags":   func(s *scenario.Scenario) error { return s.Scale(0.07) },
+	"replay-lab":    func(*scenario.Scenario) error { return nil },
+	"replay-school": func(*scenario.Scenario) error { return nil },
+	"crowd-lab":     func(*scenario.Scenario) error { return nil },
 	"eclipse-failover": func(s *scenario.Scenario) error {
 		err := s.Scale(0.001)
 		s.Crowds[0].Count = 6 // the keepers
@@ -58,8 +60,8 @@ var tooCostly = []string{"alert", "big-server-lost", "hot-file", "keepers-leave"
 
 // targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
 var targets = []string{
-	"crowd", "crowd-machines", "public", "wifi-crowd", "wifi-crowd-small", "wifi-alert", "phone-alert", "audience-triples", "everybody-reloads",
-	"origin-line-drops", "origin-returns", "takeover-when-full", "region-cut-off", "hidden-origin",
+	"crowd", "crowd-machines", "wifi-machines", "public", "wifi-crowd", "wifi-crowd-small", "wifi-alert", "phone-alert", "audience-triples", "everybody-reloads",
+	"origin-line-drops-lab", "hidden-origin",
 }
 
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {

@@ -46,6 +46,15 @@ func (s *simulation) openLedger() {
 	s.archiveLink, s.keepers, s.shelves = s.link, map[identity.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
 }
 
+// linkDoors makes the link of a broadcast with a hidden origin, once the first servers have their addresses.
+func (s *simulation) linkDoors() {
+	s.link.Origins = nil
+	for _, addr := range s.origins(s.originAddress()) {
+		s.link.Origins = append(s.link.Origins, invite.AddressOf(addr))
+	}
+	s.archiveLink = s.link
+}
+
 // closeLedger gives the checker the clients' results. It returns, for each
 // archived item, the hosts on which a running keeper has its scarcest shelf intact.
 func (s *simulation) closeLedger() (copies map[string]int) {

@@ -25,7 +25,7 @@ type run struct{ first, datagrams uint8 }
 
 // packet returns the letter's part of its event's packet.
 func (l *letter) packet() wire.Packet {
-	if p := &l.event.packet; l.event.quic == nil && int(l.datagrams) < p.Datagrams() {
+	if p := &l.event.packet; l.event.isPacket() && int(l.datagrams) < p.Datagrams() {
 		return p.Cut(int(l.first), int(l.datagrams))
 	}
 	return l.event.packet
@@ -33,7 +33,7 @@ func (l *letter) packet() wire.Packet {
 
 // size returns what count of the letter's datagrams take on a link, from its i'th on.
 func (l *letter) size(i, count int) int {
-	if l.event.quic != nil {
+	if !l.event.isPacket() {
 		return l.event.size
 	}
 	fullSize := l.event.packet.FullSize()
@@ -55,6 +55,7 @@ type event struct {
 	act      func()
 	letters  uint8         // that have yet to be played
 	onLAN    bool          // it came from a host on the same line
+	bare     bool          // it is only its frame
 	onLine   uint8         // whose it is: a place in the household of the line's first host
 	role     netmodel.Role // the sender's
 	port     uint16        // that the receiver's router passed it to
@@ -64,4 +65,7 @@ type event struct {
 	size     int
 	quic     *quicmodel.Datagram // if it is the archive's; packet then has only its sender
 	packet   wire.Packet         // as the receiver gets it
+	frame    []byte              // if it is in a tunnel
 }
+
+func (e *event) isPacket() bool { return e.quic == nil && !e.bare }

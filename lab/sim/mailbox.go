@@ -68,8 +68,16 @@ func (m *mailbox) putBack(l letter) {
 	m.letters[i] = l
 }
 
-// tidy forgets the letters that have been taken.
-func (m *mailbox) tidy() { m.letters, m.taken = slices.Delete(m.letters, 0, m.taken), 0 }
+// usualLetters is as many as a viewer's mailbox needs room for, except in a burst.
+const usualLetters = 64
+
+// tidy forgets the letters that have been taken, and gives back the room that a burst took.
+func (m *mailbox) tidy() {
+	m.letters, m.taken = slices.Delete(m.letters, 0, m.taken), 0
+	if room := cap(m.letters); room > usualLetters && len(m.letters) < room/16 {
+		m.letters = append(make([]letter, 0, room/4), m.letters...)
+	}
+}
 
 // letterHeap has its earliest letter first.
 type letterHeap []letter

@@ -77,7 +77,8 @@ func (m *memo) Slice(raw []byte) (*chunk.Slice, error) {
 }
 
 func (m *memo) Statement(d chunk.Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
-	if d != wire.BulletinDomain && d != wire.TimeDomain { // nothing else is verified by many nodes
+	isProof := len(body) == chunk.ProofSize-len(sig)                  // of a hollow slice
+	if d != wire.BulletinDomain && d != wire.TimeDomain && !isProof { // nothing else is verified by many nodes
 		return m.Verifier.Statement(d, body, sig)
 	}
 	if known, ok := m.bulletins.Load(sig); ok && bytes.Equal(known.([]byte), body) {

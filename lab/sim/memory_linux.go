@@ -27,13 +27,25 @@ func PrepareHeap(bytes int) {
 	}
 	memory := float64(uint64(info.Totalram) * uint64(info.Unit))
 	limit, garbage := int64(memoryShare*memory), min(max(int64(100*garbageShare*memory/float64(bytes)), leastGarbage), mostGarbage)
-	// The advice stays with the addresses, which the heap reuses once they are free.
-	_ = syscall.Madvise(make([]byte, min(int64(bytes)*(100+garbage)/100, limit)), syscall.MADV_HUGEPAGE)
-	runtime.GC()
+	adviseHugePages(min(int64(bytes)*(100+garbage)/100, limit))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(float64(garbage) / collectAt))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}
+}
+
+// adviseHugePages allocates so many bytes, and frees them. The advice stays with the addresses, which the heap reuses.
+//
+// Go writes zeroes over the whole of an allocation that has one used page, as the first may. So it is made in pieces.
+func adviseHugePages(bytes int64) {
+	const pieceBytes = 32 << 20
+	pieces := make([][]byte, bytes/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+		_ = syscall.Madvise(pieces[i], syscall.MADV_HUGEPAGE)
+	}
+	runtime.KeepAlive(pieces)
+	runtime.GC()
 }

@@ -49,13 +49,21 @@ func (h *host) loses(t *trip, size int) bool {
 // the queue and the loss one by one, and each unbroken run of them travels on as a
 // train. With jitter each travels by itself, so that they can overtake each other.
 func (h *host) transmit(from *process, p *wire.Packet) {
+	if from.tunnels.takes(p.Addr) {
+		from.tunnels.send(p.Addr, cargo{packet: p, author: from.identity})
+		return
+	}
+	h.transmitBy(from, passage{port: uint16(firstPort + from.seat), author: from.identity}, p)
+}
+
+func (h *host) transmitBy(from *process, by passage, p *wire.Packet) {
 	t, ok := h.depart(from.lan.destination(p.Addr))
 	if !ok {
 		return
 	}
 	if !t.link.TakesTrains() && p.Datagrams() > 1 {
 		for i := range p.Datagrams() {
-			h.transmit(from, new(p.Cut(i, 1)))
+			h.transmitBy(from, by, new(p.Cut(i, 1)))
 		}
 		return
 	}
@@ -63,6 +71,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if _, tests := p.Msg.(*wire.SizeTest); tests && extra > t.to.ExtraBytes() {
 		return // WebRTC does not carry wide datagrams
 	}
+	extra += by.extra
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")
@@ -82,7 +91,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if !t.onLAN {
 		h.use.sent(p, passed, size+passed*extra, extra)
 	}
-	if passed == 0 || !h.route(&t, uint16(firstPort+from.seat)) {
+	if passed == 0 || !h.route(&t, by.port) {
 		return
 	}
 	var e *event
@@ -96,10 +105,14 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 			e.packet.Local, e.packet.Remote = p.Remote, p.Local
 			switch p.Msg.(type) {
 			case *wire.Dial, *wire.Accept:
-				e.packet.Peer = from.identity
+				e.packet.Peer = by.author
 			default:
 				e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
 			}
+			if p.Msg == nil && h.sim.servers != nil {
+				e.packet.Peer = by.author // for countStream, since the address may be a door's
+			}
+			e.frame, e.bare = by.frame, false
 			h.address(&t, e)
 			if wire.IsIndoors(p.Addr) {
 				e.packet.Addr = wire.IndoorAddr(from.identity)
@@ -148,20 +161,24 @@ func (h *host) post(t *trip, left time.Duration, e *event, r run) {
 	*outbox = append(*outbox, l)
 }
 
-// transmitDatagram is transmit for the archive. It reports whether and when the uplink carried it.
-func (h *host) transmitDatagram(from uint16, addr netip.AddrPort, d *quicmodel.Datagram) (size int, left time.Duration, sent bool) {
+// transmitDatagram is transmit for the archive, or for a frame alone if d is nil. It reports whether and when the uplink carried it.
+func (h *host) transmitDatagram(by passage, addr netip.AddrPort, d *quicmodel.Datagram) (size int, left time.Duration, sent bool) {
 	t, ok := h.depart(addr)
 	if !ok || h.noUDP {
 		return 0, 0, false
 	}
-	size, work := d.Size+wire.IPOverhead+t.to.ExtraBytes(), &h.shard.worker.work
+	payload := by.extra
+	if d != nil {
+		payload += d.Size
+	}
+	size, work := payload+wire.IPOverhead+t.to.ExtraBytes(), &h.shard.worker.work
 	work.Packets++
 	work.Datagrams++
 	if left, sent = t.link.Send(t.at, size); !sent {
 		work.QueueDrops++
-	} else if h.route(&t, from) && !h.loses(&t, size) {
+	} else if h.route(&t, by.port) && !h.loses(&t, size) {
 		e := h.shard.worker.newEvent()
-		*e = event{size: d.Size + wire.IPOverhead, quic: d}
+		*e = event{size: payload + wire.IPOverhead, quic: d, frame: by.frame, bare: d == nil}
 		h.address(&t, e)
 		h.post(&t, left, e, run{0, 1})
 	}
@@ -185,7 +202,7 @@ func (h *host) account(t *trip, p *wire.Packet, passed, size int, at time.Durati
 	if at < 0 || at >= h.sim.end {
 		return
 	}
-	if h.metered && p.Msg == nil && !t.onLAN {
+	if _, probe := p.Msg.(*wire.Probe); h.metered && (p.Msg == nil || probe) && !t.onLAN {
 		h.shard.worker.meteredBytes += bytes
 	}
 	second := &h.shard.worker.traffic[at/time.Second]
@@ -219,7 +236,7 @@ func (h *host) land(m *mailbox, l letter) {
 	// at the same time as one that comes at the downlink's own rate.
 	spacing := min(e.spacing, time.Duration(float64(e.packet.FullSize())*8000/h.line.Down.Mbps()))
 	// A viewer of the small picture judges a slow line by the spacing of the datagrams, so there they arrive one by one.
-	singly := e.quic == nil && e.packet.Picture == chunk.Small && h.line.Down.Mbps() < h.sim.scenario.Stream.Mbps
+	singly := e.isPacket() && e.packet.Picture == chunk.Small && h.line.Down.Mbps() < h.sim.scenario.Stream.Mbps
 	var arrivals []time.Duration
 	for ok && passed < count {
 		toCome := count - 1 - passed
@@ -238,7 +255,7 @@ func (h *host) land(m *mailbox, l letter) {
 		h.shard.worker.recycle(e)
 		return
 	}
-	if sharesLine := h.line != &h.ownLine || len(h.household) > 1; sharesLine && e.quic == nil && e.packet.Msg == nil {
+	if sharesLine := h.line != &h.ownLine || len(h.household) > 1; sharesLine && e.isPacket() && e.packet.Msg == nil {
 		h.sim.checker.SawDownload(l.from, h.id, h.now, int64(len(e.packet.Data.Cut(int(l.first), passed).Bytes)))
 	}
 	l.landed, l.datagrams, l.at = true, uint8(passed), h.line.ReleaseDown(l.at)
@@ -263,7 +280,10 @@ func (m *mailbox) putBackSingly(l letter, arrivals []time.Duration) {
 // hand gives a landed packet to the process at its port.
 func (h *host) hand(l *letter) {
 	e := l.event
-	if e.quic != nil {
+	if first := h.seats[0]; first != nil && first.tunnels.receives(e) {
+		first.tunnels.receive(l)
+	} else if e.frame != nil { // the process that it was for has gone
+	} else if e.quic != nil {
 		if a := h.archivistAt(e.port); a != nil {
 			a.receive(e.port, e.packet.Addr, e.quic)
 		}

@@ -12,12 +12,13 @@ import (
 
 // In this schedule all the keepers restart, and some hosts then change address. Nobody lies, so every keeper's ack counts.
 func TestWaitingSecondsAreArchivedSoonAfterKeepersReturn(t *testing.T) {
+	const faultsEnd = 33
 	honest := func(schedule uint64) *scenario.Scenario {
 		s := scenario.Random(schedule)
+		s.Duration = faultsEnd + 31
 		s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Discard })
 		return s
 	}
-	const faultsEnd = 33
 	seen := firstShowing(t, honest, 390, 200, func(r *report.Report) any {
 		if r.Archive.RoomAtEndMB < roomForChunksMB || !slices.ContainsFunc(r.UnarchivedChunks, func(second int) bool { return second < faultsEnd }) {
 			return nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"umbra/lab/check"
@@ -44,6 +45,19 @@ func TestFewLiarsCostViewersNothingOnAnySeed(t *testing.T) {
 	knownbug.Open(t, "When room is short, even a few peers that lie about their slots can cost some viewers seconds.", seen)
 }
 
+// About one seed in twenty shows this, and a search for it would take too long.
+func TestFewLiarsLetNoJoinerPassAViewer(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	s := load(t, "few-liars")
+	s.Seed = 14
+	r := play(t, s, Options{Workers: 1})
+	if r.ViolationCount > 1 || len(r.Missed) > 0 || r.LostAdmitted > 50 {
+		t.Errorf("a known issue has grown: %d chunks are lost after admission, with %v and %q", r.LostAdmitted, r.Violations, r.Missed)
+	}
+	knownbug.Open(t, "In a crowd with a few such liars, a joiner can be let in while one viewer is losing seconds.", showing(t, r, breachOf(check.LostToJoiner), nil))
+}
+
 func TestManyLiarsCostViewersNothing(t *testing.T) {
 	many := func(uint64) *scenario.Scenario {
 		s := load(t, "few-liars")
@@ -78,7 +92,30 @@ func TestWeakFirstMeetsAllItsLimits(t *testing.T) {
 	for s.Seed = 1; s.Seed <= 10 && seen == nil; s.Seed++ {
 		r := play(t, s, Options{Workers: 1})
 		breaksOnly(t, r)
-		seen = missesWithin(t, r, "depth.max <= 12", "lag_s.p99 <= 2")
+		seen = missesWithin(t, r, "depth.max <= 12", "lag_s.p99 <= 2", weakFirstSlowestJoins)
 	}
 	knownbug.Open(t, "If weak relays join first and a rush follows, the tree is deeper and later than it should be.", seen)
+}
+
+// weakFirstSlowestJoins bounds the seeds of weak-first that miss its limit on joining, which are about two in five.
+const weakFirstSlowestJoins = "join_s.p99 <= 7"
+
+func TestARushOnWeakRelaysJoinsInTimeOnMostSeeds(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	var waits []float64
+	for seed := uint64(1); seed <= 5; seed++ {
+		s := load(t, "weak-first")
+		s.Seed, s.Duration, s.Churn.During[1] = seed, 92, 92 // the rush is in by then
+		s.Expect = []string{"lost_admitted == 0", "wrongly_queued == 0", weakFirstSlowestJoins}
+		r := play(t, s, Options{Workers: 1})
+		if breaksOnly(t, r); len(r.Missed) > 0 {
+			t.Errorf("seed %d misses %q", seed, r.Missed)
+		}
+		waits = append(waits, r.JoinS.P99)
+	}
+	t.Logf("join_s.p99 by seed: %.2f", waits)
+	if slices.Sort(waits); waits[len(waits)/2] > 4 {
+		t.Error("join_s.p99 is over 4 s on most seeds")
+	}
 }

@@ -31,6 +31,14 @@ func TestAViewerDrawsOnSeveralPeersOnlyForAMove(t *testing.T) {
 	}
 }
 
+func TestAViewerThatIsFedTwiceNamesBothPeers(t *testing.T) {
+	if os.Getenv("UMBRA_LARGE_TESTS") == "" {
+		t.Skip("SKIPPED: it bets on one schedule; set UMBRA_LARGE_TESTS=1")
+	}
+	seen := showing(t, play(t, linesWithSmall(9100814), Options{Workers: 1}), breachOf(check.TreeMisreported), nil)
+	knownbug.Open(t, "In rare cases a viewer's status names one parent while half of its stream comes from another peer.", seen)
+}
+
 func TestEveryoneIsBackSoonAfterASmallOriginWasThrottled(t *testing.T) {
 	seen := firstShowing(t, scenario.Random, 87, 200, breachOf(NotBack))
 	knownbug.Open(t, "After a small origin's line has sagged, joiners can wait for over 15 s beside free slots while the tree catches up.", seen)

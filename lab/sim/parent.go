@@ -53,6 +53,9 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 	}
 	second.all += int32(size)
 	sender, known := p.host.hostAt(packet.Addr)
+	if !packet.Peer.IsZero() {
+		sender, known, packet.Peer = s.hostOf[s.processOf(packet.Peer)], true, identity.ID{}
+	}
 	switch {
 	case !known:
 	case sender == second.parentHost:

@@ -8,7 +8,6 @@ import (
 	"umbra/internal/app/capacity"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/small"
-	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -24,14 +23,16 @@ func TestThePlanAgreesWithTheSimulator(t *testing.T) {
 		"tabs and phones": {Viewers: 800, Phones: 0.75, Uploads: upTo(10), Browsers: 0.8, Open: 0.4, Symmetric: 0.1, SymmetricPhones: 0.25, SlowLines: 0.2,
 			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
 		"tabs on fibre": {Viewers: 500, Phones: 0.94, Uploads: []capacity.Tier{{Share: 1, From: 100 * unit.Mbps, To: 100 * unit.Mbps}}, Browsers: 1, Small: small.DefaultRate},
-		"slow lines":    {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
+		"phones on Wi-Fi": {Viewers: 500, Phones: 0.75, WiFi: 0.6, Willing: 0.6, Uploads: upTo(10), Browsers: 0.8, Open: 0.4, Symmetric: 0.1, SymmetricPhones: 0.25, SlowLines: 0.2,
+			Servers: 2, ServerUpload: 40 * unit.Mbps, Small: small.DefaultRate},
+		"slow lines": {Viewers: 300, Phones: 0.6, Uploads: upTo(20), Open: 0.4, SlowLines: 0.5, Small: small.DefaultRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, plan := planned(t, crowd, 30)
 			played := playedCounts(t, s, crowd.Viewers)
 			expectWithin(t, plan.Bounds, played)
-			if name != "short of upload" {
+			if name != "short of upload" && crowd.WiFi == 0 {
 				compareWithPlan(t, plan.Counts, plan.Counts, played)
 			} else if err := offPlan(t, plan.Counts, plan.Counts, played, 0.03); err != nil {
 				t.Error(err)
@@ -78,11 +79,9 @@ func TestThePlanGivesACrowdOfPhonesItsRange(t *testing.T) {
 		played := playedCounts(t, s, crowd.Viewers)
 		compareWithPlan(t, ends.Worst, ends.Best, played)
 		expectWithin(t, bounds, played)
-		var seen error
 		if played[2] > 1.1*float64(ends.Best.NoPicture) {
-			seen = fmt.Errorf("the best case has %d with no picture, and %.0f had none", ends.Best.NoPicture, played[2])
+			t.Errorf("the best case has %d with no picture, and %.0f had none", ends.Best.NoPicture, played[2])
 		}
-		knownbug.Open(t, "For a crowd of phones that is short of room, the plan gives a wide range, whose better end is not reached.", seen)
 	})
 }
 
@@ -167,7 +166,12 @@ func crowdsOf(c capacity.Crowd, like scenario.Crowd) (crowds []scenario.Crowd) {
 	add(server, float64(c.Servers), 1, 0)
 	add(program, computers*(1-c.Browsers), c.Open, c.Symmetric)
 	add(tab, computers*c.Browsers, 0, c.Symmetric)
-	add(phone, phones*(1-c.SlowLines), 0, c.SymmetricPhones)
-	add(slowPhone, phones*c.SlowLines, 0, c.SymmetricPhones)
+	add(phone, phones*(1-c.WiFi)*(1-c.SlowLines), 0, c.SymmetricPhones)
+	add(slowPhone, phones*(1-c.WiFi)*c.SlowLines, 0, c.SymmetricPhones)
+	atHome := program
+	atHome.Kind, atHome.WiFi = scenario.Phone, scenario.WiFiTold
+	add(atHome, phones*c.WiFi*c.Willing, 0, c.Symmetric)
+	atHome.WiFi = scenario.WiFiUntold
+	add(atHome, phones*c.WiFi*(1-c.Willing), 0, c.Symmetric)
 	return crowds
 }

@@ -26,7 +26,10 @@ type process struct {
 	rogue       *misbehave.Rogue // nil unless it has ever misbehaved
 	archivist   *archivist       // nil unless it has a part in the archive
 	recalled    []offair.Missed  // what an origin told of before its archivist started
+	past        *pastStore       // nil in an origin
 	carrier     *carrier         // nil for a program on UDP
+	page        *page            // nil unless it is a phone
+	tunnels     *tunnels         // nil unless it is a hidden origin, or a relay where there is one
 	overhead    int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake        time.Duration
 	readAt      time.Duration // when an origin's figures are next read
@@ -152,7 +155,7 @@ func (p *process) deliver(packet *wire.Packet, size int) {
 		p.tracePacket("<-", packet)
 	}
 	p.learnsFrom(packet)
-	if packet.Msg == nil {
+	if packet.Msg == nil && !packet.Data.OfThePast() {
 		p.countStream(packet, size)
 	}
 	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
@@ -194,10 +197,12 @@ func (p *process) advance() {
 	if p.archivist != nil {
 		p.archivist.charge()
 	}
+	soonest := p.tunnels.advance()
 	if p.overhead > 0 {
 		p.node.Charge(now, int(p.overhead))
 		p.overhead = 0
 	}
+	p.followConsent()
 	next := p.node.Advance(now)
 	p.checkStep()
 	if p.archivist != nil {
@@ -211,7 +216,7 @@ func (p *process) advance() {
 	if p.rogue != nil {
 		next = min(next, p.rogue.Advance(now))
 	}
-	p.wake = p.host.now + min(max(next.Sub(now), timerGrain), never)
+	p.wake = p.host.now + min(max(next.Sub(now), timerGrain), soonest)
 	if parent := p.node.Parent(); parent != p.parent {
 		p.parent = parent
 		p.observeParent()
@@ -334,6 +339,7 @@ func (p *process) Play(c *chunk.Chunk) {
 	}
 	index, size := p.host.sim.memo.identify(c)
 	p.countWatched(chunk.Full, size)
+	p.past.notePlayed(chunk.Full, c, index)
 	p.observe(check.Observation{Kind: check.SawChunk, Seq: c.Seq, Size: size, Index: index})
 	p.disk.played = max(p.disk.played, c.Seq)
 	p.observeParent() // the same identity may be a new process by now

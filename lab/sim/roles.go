@@ -16,6 +16,7 @@ import (
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -68,11 +69,15 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 	a := h.newArchivist(s.seed(seedArchivist, int(p.id)), origin)
 	p.archivist, a.process, a.mount = a, p, p.disk.archive.Mount()
 	cfg := membership.Config{FS: a.mount, Key: s.key, Link: s.link, Fresh: p.id == 0, Standby: spec.Backup, Tick: membership.DefaultTick, Log: p.logger()}
+	a.tunnels = p.tunnels
 	binary.BigEndian.PutUint64(cfg.Machine[:], s.seed64(seedMachine, int(h.id)))
 	if !spec.IsOrigin() {
 		cfg.Key = s.keeperKey(p.identity)
 	}
 	if cfg.Socket = a.stack.Shared(port, identity.KeyOf(cfg.Key)); spec.IsOrigin() {
+		if p.tunnels != nil {
+			cfg.Socket = rpc.Sheltered{Socket: cfg.Socket, Shelter: p.tunnels}
+		}
 		a.startRegistrar(cfg)
 	} else {
 		a.startKeeper(cfg, spec)

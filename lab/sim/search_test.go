@@ -20,19 +20,12 @@ var lateAfterFaults = []string{NotBack, LeftUnarchived}
 // thing that find describes. One seed would not do: any change to the tree moves a fault to another.
 // Until then, a violation fails the test unless it is of the kind that was found, or of one that the schedule is known to show.
 func firstShowing(t *testing.T, generate func(uint64) *scenario.Scenario, schedule uint64, seeds int, find func(*report.Report) any, known ...string) (seen error) {
-	if testing.Short() || raceDetector {
-		t.Skip("SKIPPED: it needs neither -short nor -race")
-	}
-	t.Parallel()
+	beginSearch(t)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	// The runs are judged in the order of their seeds, so the verdict does not depend on which ends first.
 	next, ended := uint64(1), map[uint64]*report.Report{}
-	err := RunRandom(ctx, func(seed uint64) *scenario.Scenario {
-		s := generate(schedule)
-		s.Seed = seed
-		return s
-	}, next, seeds, min(4, runtime.GOMAXPROCS(0)), nil, func(o Outcome) {
+	err := RunRandom(ctx, reseeding(generate, schedule), next, seeds, min(searchWorkers, runtime.GOMAXPROCS(0)), nil, func(o Outcome) {
 		for ended[o.Report.Seed] = o.Report; ended[next] != nil && seen == nil; next++ {
 			if seen = showing(t, ended[next], find, known); seen != nil {
 				stop()
@@ -44,6 +37,25 @@ func firstShowing(t *testing.T, generate func(uint64) *scenario.Scenario, schedu
 		t.Fatal(err)
 	}
 	return seen
+}
+
+// searchWorkers is how many seeds a search plays at once.
+const searchWorkers = 4
+
+func beginSearch(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("SKIPPED: it needs neither -short nor -race")
+	}
+	t.Parallel()
+}
+
+// reseeding makes one schedule with each seed for its delays and choices.
+func reseeding(generate func(uint64) *scenario.Scenario, schedule uint64) func(seed uint64) *scenario.Scenario {
+	return func(seed uint64) *scenario.Scenario {
+		s := generate(schedule)
+		s.Seed = seed
+		return s
+	}
 }
 
 // showing judges one run for firstShowing.

@@ -66,14 +66,15 @@ type Trace struct {
 // and within a window it is only read.
 type simulation struct {
 	Options
-	scenario  *scenario.Scenario
-	checker   *check.Checker
-	source    *director.Source
-	key       ed25519.PrivateKey
-	memo      *memo
-	smallMemo *memo
-	upload    uploadAccount
-	hidden    [2]bool // by host: whether that origin is
+	scenario   *scenario.Scenario
+	checker    *check.Checker
+	source     *director.Source
+	key        ed25519.PrivateKey
+	memo       *memo
+	smallMemo  *memo
+	upload     uploadAccount
+	pastChunks pastChunks
+	hidden     [2]bool // by host: whether that origin is
 	engine
 	world
 	ledger
@@ -100,7 +101,9 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 		os.RemoveAll(s.scratch)
 	}()
 	s.actAt = -director.OriginLead
-	d.StartOrigin()
+	if d.StartOrigin(); sc.HidesAnOrigin() {
+		s.linkDoors()
+	}
 	s.startSource(check.OriginHost)
 	if sc.Backup != nil {
 		s.startSource(check.BackupHost)

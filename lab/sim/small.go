@@ -47,6 +47,7 @@ func (s smallPlayer) Gap(from, to uint64) {
 func (s smallPlayer) Play(c *chunk.Chunk) {
 	index, size := s.p.host.sim.smallMemo.identify(c)
 	s.p.countWatched(chunk.Small, size)
+	s.p.past.notePlayed(chunk.Small, c, index)
 	s.observe(check.Observation{Kind: check.SawChunk, Seq: c.Seq, Size: size, Index: index})
 	s.p.disk.played = max(s.p.disk.played, c.Seq)
 }

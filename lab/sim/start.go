@@ -24,6 +24,7 @@ import (
 // disk is what the daemon keeps in a peer's data folder. Only its host's events touch it.
 type disk struct {
 	played    uint64
+	left      *leftPage
 	reserved  []reservation    // an origin's, oldest first
 	decisions []savedDecisions // likewise
 	full      bool
@@ -78,6 +79,7 @@ const (
 	seedRot
 	seedClient
 	seedClientKey
+	seedTunnel
 )
 
 func (s *simulation) seed(purpose, index int) [32]byte {
@@ -91,7 +93,9 @@ func (s *simulation) seed64(purpose, index int) uint64 {
 }
 
 func (s *simulation) config(p *process, origin netip.AddrPort) tree.Config {
-	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Entries: s.entries, Carrier: listening{}, Verifier: s.memo, Tuning: s.Tuning}
+	config := tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Entries: s.entries, Carrier: listening{}, Verifier: s.memo, Tuning: s.Tuning}
+	p.tunnels.configure(&config)
+	return config
 }
 
 func rateOf(mbps float64) unit.Rate { return unit.Mbps.Times(mbps) }
@@ -110,6 +114,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	p.watch.Is(self)
 	p.traced = s.Trace != nil && s.Trace.Process == p.id
 	h.seats[spec.Seat], h.active = p, p
+	p.openTunnels(spec)
 	if spec.IsOrigin() {
 		p.epoch = firstChunkAt.Add(spec.Skew)
 		p.origin = pictures.NewOrigin(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
@@ -122,10 +127,18 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
 		}
 		p.learns(slices.Concat(config.Origins, config.Entries)...)
-		p.fitCarrier(spec.Kind, &config)
+		p.fitCarrier(spec, &config)
+		if config.Phone {
+			p.page = newPage(spec)
+		}
 		p.fitLAN(&config)
+		config.Past, config.OnlyReplays = p.pastConfig(spec.Kind), spec.Replays
 		p.viewer = pictures.NewViewer(p.now(), pictures.ViewerConfig{ViewerConfig: config, Small: smallPlayer{p}, SmallVerifier: s.smallMemo}, front{p})
 		p.node = p.viewer
+		if spec.Slowed || spec.LeftWiFi {
+			p.alterPage(spec)
+		}
+		p.resume()
 	}
 	p.startArchive(spec, origin)
 	p.alter(spec.Traits, origin)
@@ -136,6 +149,7 @@ func (s *simulation) originConfig(p *process, addr netip.AddrPort) tree.OriginCo
 	config := tree.OriginConfig{
 		Config: s.config(p, addr), Key: s.key, Rate: rateOf(s.scenario.Stream.Mbps), SmallRate: rateOf(s.scenario.Stream.SmallMbps),
 		Began: firstChunkAt.Add(-director.OriginLead), Restarted: p.id != 0,
+		NamesServers: slices.ContainsFunc(s.scenario.Crowds, func(c scenario.Crowd) bool { return c.InLink > 0 }),
 		Reserve: func(seq uint64) {
 			if !d.full {
 				d.reserved = append(d.reserved, reservation{p.host.now, seq, p.now()})

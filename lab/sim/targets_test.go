@@ -11,13 +11,25 @@ import (
 
 // playAtFullSize plays a scenario of 200,000 viewers, which must have no violation.
 func playAtFullSize(t *testing.T, name string) *report.Report {
+	r := playLarge(t, name)
+	breaksOnly(t, r)
+	return r
+}
+
+// playLarge plays a scenario that is too costly for every run of the tests.
+func playLarge(t *testing.T, name string) *report.Report { return playScaled(t, name, 1) }
+
+func playScaled(t *testing.T, name string, scale float64) *report.Report {
 	if os.Getenv("UMBRA_LARGE_TESTS") == "" {
-		t.Skip("SKIPPED: it takes up to 35 minutes on 32 cores, and 26 GB; set UMBRA_LARGE_TESTS=1 and -timeout 0")
+		t.Skip("SKIPPED: it takes up to 35 minutes on 32 cores, and 31 GB; set UMBRA_LARGE_TESTS=1 and -timeout 0")
 	}
 	skipUnderRace(t)
-	r := play(t, load(t, name), Options{})
+	s := load(t, name)
+	if err := s.Scale(scale); err != nil {
+		t.Fatal(err)
+	}
+	r := play(t, s, Options{})
 	r.WriteSummary(t.Output())
-	breaksOnly(t, r)
 	return r
 }
 
@@ -28,6 +40,13 @@ func TestTheWholeCrowdMeetsItsLimits(t *testing.T) {
 		seen = fmt.Errorf("only %.3f of the room was used", r.RoomUsed)
 	}
 	knownbug.Open(t, "In a crowd of 200,000 or more, some slots for the full picture go unused while viewers wait for it.", seen)
+}
+
+func TestTheWholeCrowdWithPhonesOnWiFiMeetsItsLimits(t *testing.T) {
+	r := playLarge(t, "wifi-crowd")
+	breaksOnly(t, r, openInLargeCrowds...)
+	seen := missesWithin(t, r, "lost_share <= 0.35", "dark_share <= 0.0007", "dark_admitted_share <= 0.00017", "dark_share_worst_10s <= 0.0036", "first_picture_s.p99 <= 9")
+	knownbug.Open(t, "Among 200,000 whose phones relay, a third of the seconds are not at full quality, and some have no picture after servers fail.", seen)
 }
 
 func TestTheWholePublicMeetsItsLimits(t *testing.T) {

@@ -154,7 +154,7 @@ func (h *host) explainIdle() {
 	switch p := running[0]; {
 	case h.router.SharesLine() || h.noUDP || len(running) > 1 && !p.isOrigin:
 		rest = enclosedIdle
-	case p.carrier != nil && p.carrier.phone:
+	case p.page != nil && !p.page.relays:
 		rest = phonesIdle
 	case h.router.NAT == netmodel.SymmetricNAT:
 		rest = symmetricIdle

@@ -23,6 +23,12 @@ func (v Viewer) Showing() pictures.Showing { return v.p.viewer.Showing(v.p.epoch
 // Status returns that of its node in the full picture's tree.
 func (v Viewer) Status() tree.Status { return v.p.viewer.Status(v.p.epoch.Add(v.at)) }
 
+// RelayedBytes returns what it has sent its children.
+func (v Viewer) RelayedBytes() int64 { return v.p.viewer.RelayedBytes() }
+
+// IsPhone reports whether it runs on one.
+func (v Viewer) IsPhone() bool { return v.p.page != nil }
+
 // WeakenLink slows all that its host receives, from its neighbours too, as at the edge of the Wi-Fi. The checker is not told.
 func (v Viewer) WeakenLink(mbps float64, queue time.Duration) {
 	v.p.host.weakLink = new(netmodel.NewLink(mbps, queue))

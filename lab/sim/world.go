@@ -19,7 +19,8 @@ import (
 type world struct {
 	actAt      time.Duration
 	acts       uint32
-	entries    []netip.AddrPort // in the link
+	entries    []netip.AddrPort   // in the link
+	servers    [][]netip.AddrPort // that hidden origins call
 	hostSpecs  []hostSpec
 	farEnds    []farEnd                        // by host
 	loners     []uint8                         // by host: the quality of one that shares nothing. A million of these fit a cache.
@@ -38,6 +39,7 @@ type hostSpec struct {
 	address check.HostID // the first host that had it
 	moves   int          // changes of address, if it is the first host at one
 	newest  check.ProcID // to start on it
+	called  bool         // by the hidden origins
 }
 
 type peer struct {
@@ -112,6 +114,7 @@ func (s *simulation) AddHost(spec director.Host) {
 	h.seats, h.household = h.oneSeat[:], h.alone[:0]
 	s.add(h)
 	s.entries = append(s.entries, spec.Named(h.router.Public, firstPort)...)
+	s.addServer(spec, h.router.Public)
 	first := s.host(spec.Line)
 	if first == h {
 		h.ownLine = netmodel.NewLine(s.actAt, spec.UploadMbps, spec.DownloadMbps, spec.Quality, s.seed64(seedLoss, int(spec.ID)))
@@ -174,6 +177,9 @@ func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 		}
 	}
 	s.onProcess(spec, func(p *process) {
+		if spec.Kind.InBrowser() && (how == scenario.Quit || how == scenario.Kill) {
+			p.leavePage()
+		}
 		if how == scenario.Quit {
 			p.quitting = true
 			p.watch.Quit()
@@ -188,9 +194,6 @@ func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 	})
 }
 
-// Hide does nothing, because the tree does not ask whether its page is in view.
-func (*simulation) Hide(director.Process) {}
-
 func (s *simulation) Pause(spec director.Process, on bool) {
 	s.onProcess(spec, func(p *process) { p.pause(on) })
 }
@@ -200,6 +203,7 @@ func (s *simulation) Alter(spec director.Process) {
 	s.onProcess(spec, func(p *process) {
 		p.starved = spec.Starved
 		p.alter(spec.Traits, origin)
+		p.alterPage(spec)
 	})
 }
 
@@ -252,7 +256,7 @@ func (s *simulation) Readdress(id check.HostID) {
 			s.onHost(h.id, func(h *host) { h.router = router })
 		}
 	}
-	if id != check.OriginHost {
+	if id != check.OriginHost || s.hidden[id] {
 		return
 	}
 	origins := s.origins(s.originAddress())
@@ -263,7 +267,7 @@ func (s *simulation) Readdress(id check.HostID) {
 			}
 			for _, p := range h.seats {
 				if p != nil {
-					p.node.SetOrigins(origins)
+					p.node.SetOrigins(p.tunnels.aliases(origins))
 				}
 			}
 		})

@@ -18,20 +18,40 @@ const blockBytes = 1 << 20
 
 func fileName(i int) string { return fmt.Sprintf("%05d.fits", i) }
 
-// write makes the same incompressible files each time. They are dated back, or
+// repeating reads a file over and over. Blocks are packed alone, so that gains nothing.
+type repeating struct {
+	data []byte
+	at   int
+}
+
+func (r *repeating) Read(p []byte) (int, error) {
+	n := copy(p, r.data[r.at:])
+	r.at = (r.at + n) % len(r.data)
+	return n, nil
+}
+
+// write makes the same files each time. They are dated back, or
 // a station would wait for them to be quiet.
 func (w workload) write(dir string) error {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
 	random, buf := rand.NewChaCha8([32]byte{}), make([]byte, blockBytes)
+	var content io.Reader = random
+	if w.like != "" {
+		data, err := os.ReadFile(w.like)
+		if err != nil || len(data) == 0 {
+			return cmp.Or(err, fmt.Errorf("%s is empty", w.like))
+		}
+		content = &repeating{data: data}
+	}
 	for i := range w.files {
 		f, err := os.Create(filepath.Join(dir, fileName(i)))
 		if err != nil {
 			return err
 		}
 		size := w.least + rand.New(random).Int64N(w.most-w.least+1)
-		_, err = io.CopyBuffer(struct{ io.Writer }{f}, io.LimitReader(random, size), buf)
+		_, err = io.CopyBuffer(struct{ io.Writer }{f}, io.LimitReader(content, size), buf)
 		if err := errors.Join(err, f.Close(), os.Chtimes(f.Name(), time.Time{}, time.Now().Add(-time.Hour))); err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ func main() {
 	scratch := flag.String("dir", os.TempDir(), "the `DIR` to work below")
 	megabytes := flag.Int64("mb", 10_000, "the size of the large file; 0 leaves it out")
 	files := flag.Int("files", 20_000, "how many small files; 0 leaves them out")
+	like := flag.String("like", "", "fill the files with copies of this `FILE`, such as a frame, in place of random bytes")
 	rsync := flag.Bool("rsync", true, "time rsync too")
 	entries := flag.Int("entries", 0, "time only queries, of a catalogue of so many files")
 	keepers := flag.Int("keepers", 0, "time only a repair, among so many keepers")
@@ -45,8 +46,8 @@ func main() {
 	defer stop()
 	fmt.Printf("%-44s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
 	loads := []workload{
-		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6, 0},
-		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall, *keepers},
+		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6, 0, *like},
+		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall, *keepers, *like},
 	}
 	if *keepers > 0 {
 		loads = loads[1:]
@@ -70,7 +71,8 @@ type workload struct {
 	name        string
 	files       int
 	least, most int64
-	keepers     int // for a repair
+	keepers     int    // for a repair
+	like        string // the file that they repeat, or none for random bytes
 }
 
 func (w workload) run(ctx context.Context, scratch, umbra string, rsync bool) (err error) {

@@ -23,13 +23,15 @@ type trial struct {
 	ctx     context.Context
 	program string
 	dir     string
-	servers map[int]*launch.Process // by process id
+	servers map[int]*launch.Process  // by process id
+	spent   map[string]time.Duration // by step: the processor time of its commands and of the servers
 }
 
 // in runs steps in a new folder, and leaves neither files nor processes behind.
 func (t *trial) in(ctx context.Context, dir, program string, steps func(*trial) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	t.ctx, t.dir, t.program, t.servers = ctx, dir, program, map[int]*launch.Process{}
+	t.spent = map[string]time.Duration{}
 	err := os.Mkdir(dir, 0o755)
 	if err == nil {
 		err = steps(t)
@@ -95,10 +97,26 @@ func (t *trial) measure(step string, work func() (usage, error)) error {
 		return fmt.Errorf("%s: %w", step, err)
 	}
 	wall := time.Since(began)
+	if t.program == "rsync" { // its daemon's children end after their clients, and count only then
+		if err := await(t.ctx, "the daemon's children to end", t.childless); err != nil {
+			return err
+		}
+	}
 	serverCPU, serverKB := t.serverUsage()
+	t.spent[step] = used.cpu + serverCPU - cpuBefore
 	fmt.Printf("%-44s %8.2f %8.2f %8.0f %11.2f %9.0f\n", t.name+": "+step,
 		wall.Seconds(), used.cpu.Seconds(), megabytes(used.peakKB), (serverCPU - cpuBefore).Seconds(), megabytes(serverKB))
 	return nil
+}
+
+// childless reports whether no server's first thread has a child.
+func (t *trial) childless() bool {
+	for pid := range t.servers {
+		if children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid)); len(children) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func megabytes(kibibytes int64) float64 { return float64(kibibytes) * 1024 / 1e6 }

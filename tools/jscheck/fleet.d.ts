@@ -57,6 +57,8 @@ interface ReportSums {
   program_s: number;
   browser_s: number;
   phone_s: number;
+  fed_by_phones_s?: number;
+  phone_bytes?: number;
   dropped_s: number;
   unaccounted?: number;
 }

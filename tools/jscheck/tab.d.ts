@@ -29,11 +29,17 @@ interface Second {
   /** When it left the source, in Unix ms by the origin's clock. */
   timeMs: number;
   keyframe: boolean;
+  /** The broadcast was ended between the second before and this one. */
+  afterEnd?: boolean;
+  /** Nobody knows whether the broadcast was on air. */
+  maybeOffAir?: boolean;
 }
 
 /** A chunk that was played, with the origin's signature and the header that this covers. */
 interface Kept extends Second {
   signed: Uint8Array;
+  /** In the place of those two, signed is its entry in the archive. */
+  archived: boolean;
   bytes: Uint8Array;
 }
 
@@ -45,6 +51,37 @@ interface Holder {
   segment(second: Second, seek: number): Promise<Segment | undefined>;
 }
 
+/** The second that a player has had. With a seq of zero, it wants the keyframe that leads to the time. */
+type Place = Pick<Second, "seq" | "picture" | "timeMs">;
+
+/** A second from another peer. Without one, busy says that it is worth asking again, and nextMs is when the nearest later one is, if anybody has any. */
+interface Fetched {
+  second?: Second;
+  busy: boolean;
+  nextMs?: number;
+}
+
+/** Other viewers and servers, which give one second at a time. */
+interface Peers extends Pick<Holder, "segment"> {
+  /** Ends any earlier request. */
+  fetch(place: Place, inHandMs: number): Promise<Fetched>;
+  /** Says whether the page can do without the live video. With false, other peers stop sending the past. */
+  lookBack(on: boolean): void;
+}
+
+interface Holders {
+  played: Holder;
+  peers: Peers;
+  archived: Holder;
+}
+
+/** What the node sends the code of the past. "keep-beside" is only for other peers, and "load" asks for a chunk for one of them. */
+type ForPast =
+  | ({ kind: "keep" } & Kept)
+  | ({ kind: "keep-beside" } & Kept)
+  | { kind: "load"; seq: number; picture: PictureName }
+  | ({ kind: "fetched"; wish: number } & (Kept | Fetched));
+
 /** A record of /played. */
 interface Played {
   event: "state" | "gap" | "chunk";
@@ -53,11 +90,62 @@ interface Played {
   from?: number;
   to?: number;
   seq?: number;
+  follows?: number;
   bytes?: Uint8Array<ArrayBuffer>;
 }
 
+/** What the browser tells of the device. */
+interface Device {
+  /** Or a tablet. */
+  phone: boolean;
+  connection: "wifi" | "mobile" | "untold";
+  battery?: { level: number; charging: boolean };
+  /** By the browser's setting or the page's. */
+  savesData: boolean;
+  /** The page's setting, which is the browser's until the user changes it. */
+  smallOnly: boolean;
+  hidden: boolean;
+}
+
+/** What a page keeps across a reload. */
+interface Consent {
+  refused: boolean;
+  /** The address of the network on which the user said yes, or empty. */
+  agreed_on: string;
+  /** Since the last yes. */
+  relayed_mb: number;
+}
+
+type WhyNotRelaying = "switched-off" | "unable" | "mobile-data" | "saving-data" | "low-battery" | "refused" | "used-up" | "needs-consent" | "hidden";
+
+interface RelayingStatus {
+  why_not: WhyNotRelaying | "";
+  asks: boolean;
+  relayed_bytes: number;
+  /** In both pictures, and the full copies that they count for. */
+  children: number;
+  copies: number;
+  /** The share of the time that the node is busy, and the full copies that this leaves time for. */
+  busy: number;
+  most_copies: number;
+  consent: Consent;
+}
+
+interface Status {
+  /** Only from a node in the page. */
+  relaying?: RelayingStatus;
+  can_relay?: boolean;
+  over_tcp?: boolean;
+}
+
 /** What the node is to do, as its first message says. */
-type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; saveData: boolean; played: string };
+type Role = { replay: true } | { first?: string; device: Device; consent: Consent; played: string; left?: Left; onlyReplays?: boolean };
+
+/** The node's last "resumption" before the page closed, and when that was, in Unix ms. */
+interface Left {
+  atMs: number;
+  bytes: Uint8Array;
+}
 
 /** The answer to "list", "show", "headings", "archived", "open", "compare", "past" or "keepers". */
 interface Checked {
@@ -81,7 +169,8 @@ type FromNode =
   | Checked
   | { kind: "status"; status: Status }
   | ({ kind: "played" } & Played)
-  | ({ kind: "keep" } & Kept)
+  | { kind: "resumption"; bytes: Uint8Array }
+  | ForPast
   | ({ kind: "segment" } & Segment)
   /** The segments after this are for a new decoder. */
   | { kind: "restarted" }
@@ -90,11 +179,24 @@ type FromNode =
   | { kind: "failed"; why: string };
 
 type ToNode =
-  | { kind: "relay" | "save-data"; on: boolean }
+  | { kind: "device"; device: Device }
+  /** The user has answered the question, or pressed the switch. */
+  | { kind: "answer"; yes: boolean }
+  /** Another tab of the site has had a no, or has sent more. */
+  | { kind: "other-tabs"; consent: Consent }
   /** With recent, the new decoder first gets the last few seconds again. */
   | { kind: "restart"; recent?: boolean }
   /** A verified chunk, for the decoder that looks back. */
   | { kind: "past"; seek: number; seq: number; picture: PictureName; bytes: Uint8Array }
+  | { kind: "look-back"; on: boolean }
+  /** Asks other peers for a second. The answer has the same wish. */
+  | ({ kind: "fetch"; wish: number; inHandMs: number } & Place)
+  /** Answers "load". Without bytes, nothing of that picture below oldest is kept either. */
+  | { kind: "loaded"; seq: number; picture: PictureName; signed?: Uint8Array; archived?: boolean; bytes?: Uint8Array; oldest: number }
+  /** A keeper's answer to a request for a chunk, which is to be passed on. */
+  | { kind: "hold"; picture: PictureName; bytes: Uint8Array }
+  /** A chunk that the node among the peers has verified, which is to be played. */
+  | ({ kind: "verified"; bytes: Uint8Array } & Place)
   | { kind: "quit" }
   /** A keeper's answer to a request for a chunk, which is to be played, to be given back bare, or was unread. */
   | { kind: "archived" | "open" | "compare"; name: string; bytes: Uint8Array }
@@ -126,4 +228,10 @@ interface Window {
 
 interface Navigator {
   connection?: EventTarget & { saveData?: boolean; type?: string };
+  getBattery?: () => Promise<BatteryManager>;
+}
+
+interface BatteryManager extends EventTarget {
+  level: number;
+  charging: boolean;
 }

@@ -44,7 +44,7 @@ interface Status {
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
   senders?: Sender[];
-  directing?: { version: string; clock_ms: number; had_backup: boolean; end_unconfirmed: boolean; earlier_markers: Marker[] };
+  directing?: { version: string; clock_ms: number; had_backup: boolean; end_unconfirmed: boolean; earlier_markers: Marker[]; expecting?: { viewers: number; at_ms: number; from_ms: number; until_ms: number } };
   programme?: Programme;
   /** In a page with no program: the programme, as JSON. */
   notes?: string;
@@ -76,9 +76,14 @@ interface OriginStatus {
   count_age_s?: number;
   unheard?: number;
   changing?: number;
+  beside_largest_branch?: number;
   unanswered?: number;
   queue_too_slow?: number;
   queue_out_of_reach?: number;
+  phones?: number;
+  phones_relaying: number;
+  fed_by_phones: number;
+  phone_bytes: number;
   spare: number;
   posting: boolean;
   capacity?: { text: string };
@@ -156,6 +161,7 @@ interface Programme {
   title?: string;
   starts_ms?: number;
   end_unsure?: boolean;
+  phones_off?: boolean;
   telescope?: string;
   announcement?: { text: string; until_ms: number };
   markers?: Marker[];
@@ -171,6 +177,7 @@ interface ArchiveStatus {
   keepers: number;
   items: number;
   bytes: number;
+  saved_bytes: number;
   caught_up: boolean;
   keeper?: KeeperStatus;
   origin?: ArchiveAtOrigin;

@@ -15,6 +15,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,6 +43,7 @@ addEventListener("umbra-status", ({detail}) => {
 	sample.startedMs ??= performance.now();
 	if (detail.parent) sample.placedMs ??= performance.now();
 	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps, heap: detail.memory.heap_bytes, webAssembly: detail.memory.webassembly_bytes});
+	Object.assign(sample, {busy: detail.relaying?.busy, copies: detail.relaying?.most_copies, relayed: detail.relaying?.relayed_bytes, sent: detail.counters.sent_bytes, nodeLagS: detail.lag_s, slots: detail.slots, uploadMbps: detail.upload_mbps});
 });
 for (const picture of ["umbra-played", "umbra-played-small"]) addEventListener(picture, ({detail}) => {
 	if (detail.bytes) Object.assign(sample, {playedMs: sample.playedMs ?? performance.now(), chunks: sample.chunks + 1, bytes: sample.bytes + detail.bytes.length});
@@ -60,6 +62,8 @@ type sample struct {
 	AtMS, LoadedMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
 	Heap, WebAssembly                                              int64
 	Depth, Children, Gaps, Stalls, Chunks, Bytes, SiteBytes        int
+	Slots, Copies, Relayed, Sent                                   int
+	Busy, NodeLagS, UploadMbps                                     float64
 	Reloaded                                                       bool
 }
 
@@ -71,7 +75,11 @@ type result struct {
 // serveSite serves the page from a host of its own, by HTTP/2 over TLS unless the browser is Firefox, which cannot be told to trust it.
 func (w *world) serveSite(samples chan<- sample) *httptest.Server {
 	mux := http.NewServeMux()
-	mux.Handle("/", w.files.WithScript(fmt.Sprintf(probe, *children > 0, *decode, clockstream.LagScript)))
+	files := w.files
+	if *wifi != "" {
+		files = files.WithScript(browser.Phone{Connection: map[string]string{"told": "wifi"}[*wifi], Answer: "yes"}.Script())
+	}
+	mux.Handle("/", files.WithScript(fmt.Sprintf(probe, *children > 0, *decode, clockstream.LagScript)))
 	mux.HandleFunc("POST /sample", func(_ http.ResponseWriter, r *http.Request) {
 		var s sample
 		if json.NewDecoder(r.Body).Decode(&s) == nil {
@@ -122,6 +130,7 @@ func (w *world) trial(ctx context.Context, number int) result {
 	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 
 	var r result
+	var slowed sync.Once
 	var s, from sample
 	var busyBefore time.Duration
 	for s.AtMS < hold.Seconds()*1000 {
@@ -129,6 +138,12 @@ func (w *world) trial(ctx context.Context, number int) result {
 		case s = <-samples:
 		case <-time.After(time.Minute):
 			check(fmt.Errorf("the page of trial %d is silent", number))
+		}
+		if *speed < 1 && s.AtMS >= slowFrom.Seconds()*1000 {
+			slowed.Do(func() { go browser.Slow(ctx, *speed, cmd.Process.Pid) })
+		}
+		if *speed < 1 {
+			fmt.Printf("  at %.0f s: busy %.2f, time for %d copies, upload %.1f Mbps, %d slots, %d children, %.1f MB relayed, lag %.1f s, %d gaps\n", s.AtMS/1000, s.Busy, s.Copies, s.UploadMbps, s.Slots, s.Children, float64(s.Relayed)/1e6, s.NodeLagS, s.Gaps)
 		}
 		if s.AtMS < settling.Seconds()*1000 {
 			continue
@@ -146,7 +161,8 @@ func (w *world) trial(ctx context.Context, number int) result {
 		if stretch := s.AtMS - from.AtMS; from.AtMS == 0 || stretch > min(reportEvery, *hold/2).Seconds()*1000 || s.AtMS >= hold.Seconds()*1000 {
 			busy, _ := procs.Usage(procs.Groups()[cmd.Process.Pid]...)
 			if from.AtMS > 0 && stretch > 5000 {
-				fmt.Printf("  to %.0f s: %.3f cores, %d children%s\n", s.AtMS/1000, (busy-busyBefore).Seconds()*1000/stretch, s.Children, used.report())
+				fmt.Printf("  to %.0f s: %.3f cores, node busy %.2f, %d children, %.2f Mbps sent%s\n",
+					s.AtMS/1000, (busy-busyBefore).Seconds()*1000/stretch, s.Busy, s.Children, float64(s.Sent-from.Sent)/125/stretch, used.report())
 			}
 			from, busyBefore = s, busy
 		}

@@ -62,7 +62,7 @@ func TestThePackageHasAServiceWithItsPortsAndLimits(t *testing.T) {
 	for _, line := range []string{
 		`Version: 1\.2\.3~rc1`, `Architecture: ` + runtime.GOARCH,
 		`drwxr-xr-x 0/0 .* \./usr/bin/\n-rwxr-xr-x 0/0 +7 .* \./usr/bin/umbra`, `usr/share/doc/umbra/copyright: OK`, `usr/share/umbra/relay.conf: OK`,
-		`ports=7400/udp\|7400/tcp`, `net.core.rmem_max = 16777216`, `LimitNOFILE=65536`, `DynamicUser=yes`, `Restart=on-failure`,
+		`ports=7400:7402/udp\|7400:7402/tcp`, `net.core.rmem_max = 16777216`, `LimitNOFILE=65536`, `DynamicUser=yes`, `Restart=on-failure`,
 		`nf_conntrack`, `AmbientCapabilities=CAP_NET_BIND_SERVICE`, `CapabilityBoundingSet=CAP_NET_BIND_SERVICE`,
 	} {
 		if !regexp.MustCompile(`(?m)^` + line + `$`).MatchString(said) {

@@ -222,13 +222,23 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	if j.archive.LeadsIn(s.ID) {
 		return needed
 	}
-	dated := j.choices.Redated(func(d director.ChoiceDate) unit.Instant { return j.dateOfChoice(d, s.Former.Run, made) })
+	former := s.Former.Run
+	earlier, unplaced := j.placeChoices(former, made)
+	dated := j.choices.Redated(func(d director.ChoiceDate) unit.Instant {
+		if slices.Contains(earlier, d.Key) {
+			return 0
+		}
+		return j.dateOfChoice(d, former, made)
+	})
 	most := j.needBy(dated, s, made)
-	// Dates cannot show which of the unplaced choices came before the second. It is needed if it was after any of them.
-	unplaced := j.unplacedChoices(dated, s.Former.Run, made)
-	for last := range unplaced {
+	// Dates cannot show how many of the unplaced choices came before the second. It is needed if any number makes it so.
+	// On the present clock that is at least one, since the others are of earlier starts.
+	for before := range len(unplaced) + 1 {
+		if before == 0 && former == 0 {
+			continue
+		}
 		most = max(most, j.needBy(dated.Redated(func(d director.ChoiceDate) unit.Instant {
-			if i := slices.Index(unplaced, d.Key); i > last {
+			if i := slices.Index(unplaced, d.Key); i >= before {
 				return unit.Never
 			} else if i >= 0 {
 				return 0
@@ -239,19 +249,24 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	return most
 }
 
-// unplacedChoices returns, in their order, those that may have come before or after a second, because their clock never met the second's.
-// former is as in dateOfChoice. The choices from before that clock's first are known to be earlier.
-func (j judge) unplacedChoices(dated director.Choices, former uint64, made unit.Instant) (unplaced []decision.Key) {
+// placeChoices sorts out those whose clock never met a second's. former is as in dateOfChoice. The earlier ones are from before that clock's
+// first choice, or else from before its start. The unplaced ones, in their order, may be on either side of it.
+func (j judge) placeChoices(former uint64, made unit.Instant) (earlier, unplaced []decision.Key) {
+	dates := j.choices.Dates()
+	hasOwn := slices.ContainsFunc(dates, func(d director.ChoiceDate) bool { return d.Clock == former })
 	reached := former == 0
-	for _, d := range dated.Dates() {
-		reached = reached || d.Clock == former || d.SetBack
+	for _, d := range dates {
+		reached = reached || d.Clock == former || !hasOwn && !slices.Contains(d.Precedes, former)
 		since, known := j.knownSince(d.Key)
-		earlier := d.At == 0 || known && j.now().Add(-time.Since(since)) <= made
-		if reached && !earlier && d.Clock != 0 && d.Clock != former && !j.node.HasMetClock(d.Clock) {
+		switch {
+		case d.Clock == 0 || d.Clock == former || j.node.HasMetClock(d.Clock):
+		case !reached || known && j.now().Add(-time.Since(since)) <= made || former == 0 && j.dateOfChoice(d, 0, made) == 0:
+			earlier = append(earlier, d.Key)
+		default:
 			unplaced = append(unplaced, d.Key)
 		}
 	}
-	return unplaced
+	return earlier, unplaced
 }
 
 // needBy is needFor with choices whose dates are on the second's clock.

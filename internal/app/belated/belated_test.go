@@ -25,9 +25,16 @@ type cut struct {
 	clock         uint64
 }
 
+// startOf stands among the cuts where a clock began.
+func startOf(clock uint64) cut { return cut{clock: clock} }
+
 func choicesOf(cuts ...cut) director.Choices {
 	var all []decision.Decision
 	for _, c := range cuts {
+		if c == startOf(c.clock) {
+			all = append(all, director.ClockStart(decision.Set{}.Merge(all...), c.clock, 0)...)
+			continue
+		}
 		d := decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(c.version)), Value: "cut:" + c.telescope, Basis: decision.Decided, At: c.version}
 		if all = append(all, d); c.date != 0 {
 			d.Key, d.Value = decision.KeyOf(decision.ChosenOnKind, string(d.Key)), fmt.Sprintf("%x %d", c.clock, c.date)
@@ -190,6 +197,44 @@ func TestACutFromBeforeTwoRestartsHoldsAfterTheClockHasMadeUpTheTime(t *testing.
 
 // The sender had reached the second of three runs, so its seconds are later than all cuts of the first.
 func TestTwoPlainRestartsMakeNoPassedOverTelescopeWanted(t *testing.T) {
-	j := judge{local: 200e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1})}
+	j := judge{local: 200e9, choices: choicesOf(cut{"east", 10e9, 10e9, 1}, cut{"north", 100e9, 100e9, 1}, startOf(2), startOf(3))}
 	expectChosen(t, j, sent.FormerClock{Run: 2, Step: time.Millisecond}, 150e9, "north")
+}
+
+// The sender last reached the origin on clock 2, and made its second at 150 s. Clocks 1 and 3 are those of the starts before and after, and there has been one more since.
+func TestASecondIsWantedWhateverTheClocksOfOtherStartsSayOfTheirCuts(t *testing.T) {
+	for name, cuts := range map[string][]cut{
+		"a later clock was far ahead":         {{"west", 10e9, 10e9, 2}, {"east", 100e9, 100e9, 2}, {"west", 900e9, 900e9, 3}},
+		"a later clock was behind":            {{"west", 10e9, 10e9, 2}, {"east", 100e9, 100e9, 2}, {"west", 120e9, 120e9, 3}},
+		"the second's own clock has no cut":   {{"west", 10e9, 10e9, 1}, {"east", 100e9, 100e9, 1}, startOf(2), {"west", 900e9, 900e9, 3}},
+		"an earlier clock was a little ahead": {{"west", 10e9, 10e9, 1}, {"east", 160e9, 160e9, 1}, {"west", 170e9, 170e9, 2}},
+	} {
+		j := judge{node: new(failover.Broadcaster), local: 200e9, archive: picturesUntil{}, knownSince: knownFor(0), choices: choicesOf(cuts...)}
+		j.former = sent.FormerClock{Run: 2, Step: time.Millisecond}
+		for telescope, want := range map[string]need{"east": needed, "south": needless} {
+			if got := j.needFor(sent.Second{Telescope: telescope, Former: j.former}, 150e9); got != want {
+				t.Errorf("%s: the need for %s is %d, not %d", name, telescope, got, want)
+			}
+		}
+	}
+}
+
+// The sender last reached the origin on clock 2, which dated no cut. The cut to west came after its second, on a clock that was behind.
+func TestASecondIsWantedThoughALaterCutIsDatedBeforeIt(t *testing.T) {
+	south, east, west := cut{"south", 50e9, 50e9, 1}, cut{"east", 100e9, 100e9, 1}, cut{"west", 140e9, 140e9, 3}
+	for name, c := range map[string]struct {
+		cuts  []cut
+		south need
+	}{
+		"each start is logged":       {[]cut{south, east, startOf(2), startOf(3), west}, needless},
+		"that clock's start is lost": {[]cut{south, east, startOf(3), west}, needed},
+	} {
+		j := judge{node: new(failover.Broadcaster), local: 200e9, archive: picturesUntil{}, knownSince: knownFor(0), choices: choicesOf(c.cuts...)}
+		j.former = sent.FormerClock{Run: 2, Step: time.Millisecond}
+		for telescope, want := range map[string]need{"east": needed, "south": c.south} {
+			if got := j.needFor(sent.Second{Telescope: telescope, Former: j.former}, 150e9); got != want {
+				t.Errorf("%s: the need for %s is %d, not %d", name, telescope, got, want)
+			}
+		}
+	}
 }

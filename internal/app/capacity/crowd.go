@@ -12,13 +12,15 @@ import (
 // Crowd describes an expected audience. Shares are from 0 to 1.
 type Crowd struct {
 	Viewers int
-	// Phones relay nothing. The others are computers, which have the Uploads.
+	// Phones is their share of the viewers. The others are computers, which have the Uploads.
 	Phones  float64
 	Uploads []Tier
+	// WiFi is the share of the phones that are on home lines, with the computers' Uploads and NATs. Willing is the share of those that relay.
+	WiFi, Willing float64
 	// These are shares of the computers. Browsers feed few, and never take calls unasked. Open ones do, if they run the program.
 	// Those behind a symmetric NAT can be fed only by open hosts, and are not counted on to relay.
 	Browsers, Open, Symmetric float64
-	// These are shares of the phones. SlowLines can download from slowestLine to fastestSlowLine.
+	// These are shares of the phones on mobile data. SlowLines can download from slowestLine to fastestSlowLine.
 	SymmetricPhones, SlowLines float64
 
 	Servers                    int
@@ -66,6 +68,8 @@ type Plan struct {
 	Range *Range `json:"range,omitzero"`
 	// ServersForPicture is how many more would give a picture to everybody whose line can download one.
 	ServersForPicture int `json:"servers_for_picture,omitzero"`
+	// Replay is nil unless the caller has named keepers.
+	Replay *Replays `json:"replay,omitzero"`
 }
 
 // Plan says how the crowd fares with a stream of that rate.

@@ -38,12 +38,12 @@ type outcome struct {
 }
 
 // class is viewers who can reach the same relays.
-type class struct{ computers, phones float64 }
+type class struct{ atHome, mobile float64 }
 
 // ableTo returns how many of a class can download a picture of that rate.
 func (c Crowd) ableTo(rate unit.Rate, of class) float64 {
 	tooSlow := min(max(float64(rate.Times(lineMargin)-slowestLine)/float64(fastestSlowLine-slowestLine), 0), 1)
-	return of.computers + of.phones*(1-c.SlowLines*tooSlow)
+	return of.atHome + of.mobile*(1-c.SlowLines*tooSlow)
 }
 
 // outcomeAt shares the upload out as the tree does. Those who come first keep the full picture, because nobody is moved down.
@@ -51,11 +51,11 @@ func (c Crowd) ableTo(rate unit.Rate, of class) float64 {
 func (c Crowd) outcomeAt(stream unit.Rate, early taken) (o outcome) {
 	r := rates{full: stream}
 	r.small, _ = small.RateFor(c.Small, stream, c.OriginUpload) // zero says enough
-	open, all := c.supplies(r)
-	phones := float64(c.Viewers) * c.Phones
-	computers := float64(c.Viewers) - phones
-	strict := class{computers * c.Symmetric, phones * c.SymmetricPhones}
-	others := class{computers - strict.computers, phones - strict.phones}
+	open, all, mostForStrict := c.supplies(r)
+	mobile := float64(c.Viewers) * c.Phones * (1 - c.WiFi)
+	atHome := float64(c.Viewers) - mobile
+	strict := class{atHome * c.Symmetric, mobile * c.SymmetricPhones}
+	others := class{atHome - strict.atHome, mobile - strict.mobile}
 
 	wideStrict, wideOthers := c.ableTo(stream, strict), c.ableTo(stream, others)
 	used, first := usable, 0.0
@@ -74,8 +74,8 @@ func (c Crowd) outcomeAt(stream unit.Rate, early taken) (o outcome) {
 		all.full = r.fullBeside(forStrict+litOthers*(1+tuning.Default.SmallSpare), all)
 	}
 	o.room = room{places: used * all.full, wanted: wideStrict + wideOthers}
-	if used*open.full < wideStrict {
-		o.places = min(o.places, wideOthers+used*open.full)
+	if forStrict := min(used*open.full, mostForStrict); forStrict < wideStrict {
+		o.places = min(o.places, wideOthers+forStrict)
 	}
 	o.places = max(o.places, first)
 	return o

@@ -46,11 +46,16 @@ func (r rates) supplyOf(upload unit.Rate, limits *local.Limits) supply {
 }
 
 // computersSupply returns the slots of so many computers of one kind.
-func (c Crowd) computersSupply(count float64, r rates, limits *local.Limits) (sum supply) {
+func (c Crowd) computersSupply(count float64, r rates, limits *local.Limits) supply {
+	return c.homesSupply(count, func(upload unit.Rate) supply { return r.supplyOf(upload, limits) })
+}
+
+// homesSupply returns the slots of so many relays on home lines.
+func (c Crowd) homesSupply(count float64, supplyOf func(upload unit.Rate) supply) supply {
 	var mean, squares supply
 	for _, t := range c.Uploads {
 		for i := range tierSamples {
-			one := r.supplyOf(t.From+(t.To-t.From).Times((float64(i)+0.5)/tierSamples), limits)
+			one := supplyOf(t.From + (t.To - t.From).Times((float64(i)+0.5)/tierSamples))
 			mean.add(t.Share/tierSamples, one)
 			squares.add(t.Share/tierSamples, supply{one.full * one.full, one.leftOver * one.leftOver, one.onlySmall * one.onlySmall})
 		}
@@ -71,21 +76,24 @@ func (c Crowd) hostsSupply(r rates, ofOrigin, ofServers float64) (hosts supply) 
 	return hosts
 }
 
-// supplies returns the slots of the hosts that anyone can reach, and those of all hosts.
-func (c Crowd) supplies(r rates) (open, all supply) {
+// supplies returns the slots of the hosts that anyone can reach, and those of all hosts. At most forStrict of the former's full ones go to viewers that need them.
+func (c Crowd) supplies(r rates) (open, all supply, forStrict float64) {
 	open = c.hostsSupply(r, 1, 1)
 	all = open
 
 	computers := float64(c.Viewers) * (1 - c.Phones)
 	openPrograms, closedPrograms := computers*(1-c.Browsers)*c.Open, computers*(1-c.Browsers)*(1-c.Symmetric-c.Open)
 	tabs, reached := computers*c.Browsers*(1-c.Symmetric), 1.0
-	if c.luck < 0 && closedPrograms+tabs > 0 { // a relay behind a NAT feeds nobody until an open host introduces it
-		reached = min(1, c.introduced(openPrograms)/(closedPrograms+tabs))
+	phones := float64(c.Viewers) * c.Phones * c.WiFi * c.Willing * (1 - c.Symmetric)
+	if c.luck < 0 && closedPrograms+tabs+phones > 0 { // a relay behind a NAT feeds nobody until an open host introduces it
+		reached = min(1, c.introduced(openPrograms)/(closedPrograms+tabs+phones))
 	}
 	open.add(c.filled(), c.computersSupply(openPrograms, r, &local.ViewerLimits))
 	all.add(c.filled(), c.computersSupply(openPrograms+reached*closedPrograms, r, &local.ViewerLimits))
 	all.add(c.filled(), c.computersSupply(reached*tabs, r, &local.BrowserLimits))
-	return open, all
+	ofPhones, forStrict := c.phonesSupply(reached*phones, openPrograms+reached*(closedPrograms+tabs), all.full, r)
+	all.add(c.filled(), ofPhones)
+	return open, all, forStrict
 }
 
 // introduced returns how many relays behind NATs the origin, the servers and so many open programs can introduce.

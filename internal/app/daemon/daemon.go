@@ -159,6 +159,7 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 		Fresh:       d.FreshKey,
 		TempDir:     os.TempDir(),
 		Strangers:   d.Socket.TakeStrangers,
+		WroteTo:     d.Socket.WroteTo,
 		FilesBeside: smallFiles,
 		CheckDir:    d.Dir.Check,
 		Conduct:     d.Hooks.Conduct,

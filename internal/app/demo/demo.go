@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	title   = "A total eclipse"
 	viewers = 20
 	keepers = 4
 	keep    = "500MB"
@@ -39,6 +40,7 @@ const (
 type Ready struct {
 	Event   string   `json:"event"`
 	Site    string   `json:"site,omitempty"` // the page that needs no install
+	Replay  string   `json:"replay"`         // the show from its beginning, as the keepers have it
 	HTTP    string   `json:"http"`           // the player of the deepest viewer
 	Depth   int      `json:"depth"`          // of that viewer
 	Small   string   `json:"small"`          // the player of one more viewer, which has chosen the small picture
@@ -73,7 +75,7 @@ func Run(ctx context.Context, program string, source fs.FS, log io.Writer, annou
 
 // broadcast starts the processes, announces them once they play, and feeds the origin until ctx ends.
 func broadcast(ctx context.Context, all *processes, page *sitePage, announce func(Ready)) error {
-	origin, err := all.start(ctx, "origin", "origin", "--stdin", "--rtmp", "off", "--upload", originUpload)
+	origin, err := all.start(ctx, "origin", "origin", "--stdin", "--rtmp", "off", "--upload", originUpload, "--title", title)
 	if err != nil {
 		return err
 	}
@@ -81,6 +83,12 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 	tasks.Go(func() error {
 		if err := clip.Stream(ctx, origin.stdin); err != nil {
 			return fmt.Errorf("the origin stopped taking the clip: %w", err)
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		if err := markContacts(ctx, origin.Ready, time.Now()); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(all.log, "The demo goes on without its markers:", err)
 		}
 		return nil
 	})
@@ -121,6 +129,9 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 		}
 		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ","), ready.HTTP); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)
+		}
+		if ready.Replay = ready.HTTP + "/browse"; ready.Site != "" {
+			ready.Replay = ready.Site + "/?replay"
 		}
 		announce(ready)
 		return nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/app/peer"
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
@@ -47,6 +48,33 @@ func dated(d decision.Decision, clock uint64, now unit.Instant) []decision.Decis
 		choice = choiceOf(d)
 	}
 	return []decision.Decision{d, {Key: chosenOnKey(choice), Value: fmt.Sprintf(chosenOnFormat, clock, min(now, d.At)), Basis: decision.Decided, At: d.At}}
+}
+
+// clockStartOf is the key of a decision which says where a clock began among the choices. Dates cannot, since any clock may have been wrong.
+func clockStartOf(clock uint64) decision.Key {
+	return decision.KeyOf(decision.ChosenOnKind, fmt.Sprintf("start %x", clock))
+}
+
+// ClockStart returns the decision that a clock has begun after all the choices in the set, unless there are none or it has one.
+// Its value is the clock, and the version of the last choice.
+func ClockStart(set decision.Set, clock uint64, now unit.Instant) []decision.Decision {
+	last := slices.IndexFunc(set.All(), func(d decision.Decision) bool { return d.Key.Kind() == decision.ChosenKind })
+	if last < 0 || set.Get(clockStartOf(clock)).Key != "" {
+		return nil
+	}
+	version := set.All()[last].At
+	return []decision.Decision{set.Next(max(now, version), clockStartOf(clock), fmt.Sprintf(chosenOnFormat, clock, version))}
+}
+
+// noteClock logs the start of each clock on which this origin has the show on air. The caller holds d.applying.
+func (d *Director) noteClock(s peer.Status) {
+	set, clock := d.Decisions(), d.clockRun()
+	if ended, _ := set.Ended(); ended || clock == d.notedClock {
+		return
+	}
+	if d.notedClock = clock; clock != 0 && !StandsBy(s) {
+		d.Merge(ClockStart(set, clock, s.OriginNow)...)
+	}
 }
 
 // clockRun names the clock that gives the broadcast's time here.
@@ -88,6 +116,8 @@ type ChoiceDate struct {
 	Clock uint64
 	// SetBack says that an earlier choice had a later date.
 	SetBack bool
+	// Precedes has the clocks that are known to have begun after it.
+	Precedes []uint64
 }
 
 // Choices are in the order in which they were made.
@@ -96,9 +126,16 @@ type Choices []choice
 // ChoicesAmong picks them from decisions in any order. The archive's log has older ones than a set keeps.
 func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
 	dates := map[decision.Key]string{}
+	starts := map[uint64]unit.Instant{} // for each clock, the version of the last choice before it
 	for _, d := range decisions {
-		if d.Key.Kind() == decision.ChosenOnKind {
-			dates[d.Key] = d.Value
+		if d.Key.Kind() != decision.ChosenOnKind {
+			continue
+		}
+		dates[d.Key] = d.Value
+		var clock uint64
+		var version unit.Instant
+		if fmt.Sscanf(d.Value, chosenOnFormat, &clock, &version); d.Key == clockStartOf(clock) {
+			starts[clock] = version
 		}
 	}
 	for _, d := range slices.SortedFunc(slices.Values(decisions), decision.Compare) {
@@ -106,11 +143,21 @@ func ChoicesAmong(decisions []decision.Decision) (choices Choices) {
 			when := ChoiceDate{Key: d.Key, At: d.At}
 			fmt.Sscanf(dates[chosenOnKey(d)], chosenOnFormat, &when.Clock, &when.At) // the first five releases noted neither
 			when.SetBack = d.At.Sub(when.At) > leastSetBack
+			for clock, version := range starts {
+				if d.At <= version {
+					when.Precedes = append(when.Precedes, clock)
+				}
+			}
 			key, telescope, _ := strings.Cut(d.Value, ":")
 			choices = append(choices, choice{when, decision.Key(key) == cutKey, telescope})
 		}
 	}
 	return choices
+}
+
+// Cuts returns those that the operator made.
+func (choices Choices) Cuts() Choices {
+	return slices.DeleteFunc(slices.Clone(choices), func(c choice) bool { return !c.isCut })
 }
 
 // Dates returns when each choice was made.

@@ -24,9 +24,11 @@ func (d *Director) Route(web *httpapi.Server) {
 	httpapi.Direct(web, "add-telescope", d.addTelescope)
 	httpapi.Direct(web, "remove-telescope", d.removeTelescope)
 	httpapi.Direct(web, "programme", d.setProgramme)
+	httpapi.Direct(web, "expect", d.expect)
 	httpapi.Direct(web, "announce", d.announce)
 	httpapi.Direct(web, "mark", d.mark)
 	httpapi.Direct(web, "unmark", d.unmark)
+	httpapi.Direct(web, "phones", d.setPhones)
 	httpapi.Direct(web, "end", func(call httpapi.Call, _ struct{}) error { return d.setEnded(call, true) })
 	httpapi.Direct(web, "reopen", func(call httpapi.Call, _ struct{}) error { return d.setEnded(call, false) })
 }
@@ -37,7 +39,7 @@ func (d *Director) Directing() *httpapi.Directing {
 	hadBackup := set.Get(decision.Backup).Value != ""
 	return &httpapi.Directing{
 		Version: d.versions.show(set), ClockMS: time.Now().UnixMilli(), Earlier: earlierMarkers(set),
-		HadBackup: hadBackup, EndUnconfirmed: hadBackup && d.endUntold.Load(),
+		HadBackup: hadBackup, EndUnconfirmed: hadBackup && d.endUntold.Load(), Expecting: expecting(set),
 	}
 }
 

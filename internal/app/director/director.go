@@ -62,9 +62,10 @@ type Director struct {
 	deciding sync.Mutex             // held by a control from its checks to its decision
 	clicks   map[decision.Key]click // guarded by deciding
 
-	applying sync.Mutex // held while decisions are carried out; it guards the next two
-	log      LogExchange
-	cuts     cutFollower
+	applying   sync.Mutex // held while decisions are carried out; it guards the next three
+	log        LogExchange
+	cuts       cutFollower
+	notedClock uint64
 
 	onlyHere  atomic.Bool // no other computer has acknowledged the last end or reopening
 	endUntold atomic.Bool
@@ -184,6 +185,7 @@ func (d *Director) apply() {
 	}
 	d.applyTelescopes()
 	d.showDisagreements(s.OriginNow)
+	d.noteClock(s)
 	for _, note := range d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed) {
 		d.Merge(dated(note, d.clockRun(), s.OriginNow)...)
 	}

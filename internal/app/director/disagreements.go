@@ -15,7 +15,8 @@ import (
 // subjects names the kinds of decision that controls make.
 var subjects = map[decision.Key]string{
 	titleKey: "the title", startsKey: "the countdown", announcementKey: "the announcement", cutKey: "the cut",
-	decision.Rate: "the rate", decision.End: "the end", markerKind: "a marker", telescopeKind: "a telescope",
+	decision.Rate: "the rate", decision.End: "the end", markerKind: "a marker", telescopeKind: "a telescope", phonesKey: "phones that relay",
+	decision.Expected: "the expected audience",
 }
 
 func (d *Director) showDisagreements(now unit.Instant) {

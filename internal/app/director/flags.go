@@ -22,12 +22,19 @@ type Flags struct {
 	Rate       unit.Rate `json:"rate_flag_bps,omitempty"` // zero if no start is remembered
 	Upload     unit.Rate `json:"upload_flag_bps,omitempty"`
 	Telescopes []string  `json:"telescope_flags,omitempty"`
+	PhonesOff  bool      `json:"phones_off_flag,omitempty"`
 	Backup     bool      `json:"backup_flag,omitempty"`
+
+	// Expect and ExpectAt are as they were typed, and Open reads Expected from them.
+	Expect   string               `json:"expect_flag,omitempty"`
+	ExpectAt string               `json:"expect_at_flag,omitempty"`
+	Expected decision.Expectation `json:"expected_flag,omitzero"`
 }
 
 // values returns the decision that each flag stands for.
 func (f Flags) values() map[decision.Key]string {
-	values := map[decision.Key]string{titleKey: f.Title, startsKey: timedValue(f.StartsMS, ""), decision.Rate: decision.RateValue(f.Rate)}
+	values := map[decision.Key]string{titleKey: f.Title, startsKey: timedValue(f.StartsMS, ""), decision.Rate: decision.RateValue(f.Rate), phonesKey: phonesValue(f.PhonesOff)}
+	values[decision.Expected] = f.Expected.Value()
 	for _, name := range f.Telescopes {
 		values[telescopeKey(name)] = strings.TrimSpace(name)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -22,10 +21,8 @@ const (
 	maxTitle, maxAnnouncement, maxMarkerName = 100, 200, 60 // characters
 	maxMarkers                               = 16
 	usualAnnouncement, longestAnnouncement   = 30 * time.Second, time.Hour
-	// programmeRoom leaves 200 bytes of the notes for the name of whichever telescope is on air.
+	// programmeRoom leaves 200 bytes of the notes for the name of whichever telescope is on air, and the switch for phones.
 	programmeRoom = slicer.MaxNotes - 200
-	// The start of 1970 stands for no time, and the archive's nanoseconds run out in 2262.
-	firstYear, lastYear = 1971, 2261
 )
 
 // programme is what the operator tells the audience. Its JSON travels in the stream's notes. Times are Unix milliseconds on the origin's clock.
@@ -33,6 +30,7 @@ type programme struct {
 	Title        string       `json:"title,omitempty"`
 	StartsMS     int64        `json:"starts_ms,omitempty"`
 	Telescope    string       `json:"telescope,omitempty"`
+	PhonesOff    bool         `json:"phones_off,omitempty"` // consent.SwitchedOffIn looks for it
 	Announcement announcement `json:"announcement,omitzero"`
 	Markers      []marker     `json:"markers,omitempty"` // in the order of their times
 }
@@ -70,7 +68,7 @@ func (d *Director) Notes(telescope string) []byte {
 		return e.text
 	}
 	p := programmeOf(*set, nowMS).fitted()
-	p.Telescope = telescope
+	p.Telescope, p.PhonesOff = telescope, set.Get(phonesKey).Value != ""
 	text := withVersions(p.notes(), *set)
 	d.programme.Store(&encodedNotes{set, telescope, nowMS, text})
 	return text
@@ -145,21 +143,3 @@ func oneLine(what, text string, longest int) (string, error) {
 
 // ParseTitle reads a show's title.
 func ParseTitle(text string) (string, error) { return oneLine("a title", text, maxTitle) }
-
-// ParseTime reads a date and time, in UTC unless it names a zone, as Unix milliseconds. Nothing gives zero.
-func ParseTime(text string) (int64, error) {
-	if text = strings.ToUpper(strings.Join(strings.Fields(text), "T")); text == "" {
-		return 0, nil
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		t, err := time.Parse(layout, strings.TrimSuffix(text, "TUTC"))
-		if err != nil {
-			continue
-		}
-		if t.Year() < firstYear || t.Year() > lastYear {
-			return 0, fmt.Errorf("the year must be from %d to %d", firstYear, lastYear)
-		}
-		return t.UnixMilli(), nil
-	}
-	return 0, errors.New("that is not a time such as 2027-08-02 10:05, in UTC, or 2027-08-02T12:05+02:00")
-}

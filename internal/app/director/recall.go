@@ -21,8 +21,8 @@ func (d *Director) Recall(s *chunk.Slice) {
 // versionBytes bounds what withVersions adds, since notes are sent every other second.
 const versionBytes = 600
 
-// withVersions adds the decisions themselves to what the audience is told of them, as far as they fit. The rate, the cut, the title and the countdown
-// come first, and then the latest. An origin that has missed them can then learn them from viewers, and tell them from older ones.
+// withVersions adds the decisions themselves to what the audience is told of them, as far as they fit. The rate, the cut, the phones, the title, the countdown
+// and the expected audience come first, and then the latest. An origin that has missed them can then learn them from viewers, and tell them from older ones.
 func withVersions(shown []byte, set decision.Set) []byte {
 	var page []byte
 	room := min(versionBytes, slicer.MaxNotes-len(shown)-1)
@@ -34,8 +34,10 @@ func withVersions(shown []byte, set decision.Set) []byte {
 	add(set.Get(decision.Rate))
 	add(set.Get(cutKey))
 	add(set.Get(onAirKey))
+	add(set.Get(phonesKey))
 	add(set.Get(titleKey))
 	add(set.Get(startsKey))
+	add(set.Get(decision.Expected))
 	for _, d := range set.All() {
 		if d.Key == announcementKey || d.Key.Kind() == markerKind || d.Key.Kind() == telescopeKind {
 			add(d)
@@ -60,6 +62,9 @@ func recalled(s *chunk.Slice, cfg Flags) []decision.Decision {
 	if d.putProgramme(p); p.Telescope != "" {
 		d.put(telescopeKey(p.Telescope), p.Telescope)
 		d.put(onAirKey, p.Telescope)
+	}
+	if p.PhonesOff {
+		d.put(phonesKey, phonesValue(true))
 	}
 	// A higher --stream may be new, and a lower rate would then drop seconds of the show.
 	dated := decision.Set{}.Merge(decision.ReadPage(page)...).Get(decision.Rate).Basis == decision.Decided

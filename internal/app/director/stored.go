@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/base/unit"
@@ -40,6 +41,12 @@ func Open(cfg Config) (*Director, error) {
 		return nil, err
 	}
 	last.isCopy = cfg.Restored
+	if err := cfg.Flags.readExpectation(last.Flags, time.Unix(0, int64(cfg.Now))); err != nil {
+		return nil, err
+	}
+	if e := cfg.Flags.Expected; e.Viewers != 0 && e.Over(cfg.Now) && e != last.Expected { // no error, since a spare machine may be started late with the same flags
+		cfg.Log.Warn("the time of --expect-at has passed, so no room is kept", "utc", time.UnixMilli(e.AtMS).UTC().Format(time.DateTime))
+	}
 	set, err := last.start(cfg.Flags, cfg.Now, cfg.NewBroadcast)
 	if err != nil {
 		return nil, err
@@ -74,6 +81,12 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 	}
 	if first && given.StartsMS != 0 || given.StartsMS != last.StartsMS {
 		d.put(startsKey, timedValue(given.StartsMS, ""))
+	}
+	if first && given.PhonesOff || given.PhonesOff != last.PhonesOff {
+		d.put(phonesKey, phonesValue(given.PhonesOff))
+	}
+	if given.Expected != last.Expected {
+		d.put(decision.Expected, given.Expected.Value())
 	}
 	// A backup on too small a line is not ready, but that is no reason to change the show.
 	outgrown := given.Upload != last.Upload && !backup && CheckRate("the rate", d.Rate(), given.Upload) != nil

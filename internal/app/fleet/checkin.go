@@ -11,6 +11,7 @@ import (
 	"hash"
 	"slices"
 
+	"umbra/internal/archive/replays"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
@@ -87,6 +88,8 @@ type Figures struct {
 	Given   Given `json:"given" cbor:"11,keyasint"`
 	// Serves holds the classes of viewer that can reach it.
 	Serves wire.ReachClasses `json:"-" cbor:"12,keyasint"`
+	// Replay is nil unless the server keeps the archive.
+	Replay *replays.Load `json:"replay,omitempty" cbor:"13,keyasint,omitempty"`
 }
 
 type checkIn struct {
@@ -141,13 +144,20 @@ func (f *Figures) bound() {
 	// Far above any real server's, and far below an overflow of their sums.
 	const mostChildren, mostRate, mostGiven = 1 << 20, 1 << 20, 1 << 50
 	f.Name, f.Version = cleanName(f.Name), cleanName(f.Version)
-	for _, count := range []*uint32{&f.Full.Children, &f.Full.Room, &f.Small.Children, &f.Small.Room, &f.Given.Most} {
+	counts := []*uint32{&f.Full.Children, &f.Full.Room, &f.Small.Children, &f.Small.Room, &f.Given.Most}
+	rates := []*float32{&f.SentMbps, &f.UploadMbps, &f.BusyCores}
+	if r := f.Replay; r != nil {
+		if counts = append(counts, &r.Full, &r.Small, &r.Waiting); r.FreeMbps != nil {
+			rates = append(rates, r.FreeMbps)
+		}
+	}
+	for _, count := range counts {
 		*count = min(*count, mostChildren)
 	}
 	for _, sum := range []*uint64{&f.Given.FullS, &f.Given.SmallS, &f.Given.Bytes} {
 		*sum = min(*sum, mostGiven)
 	}
-	for _, rate := range []*float32{&f.SentMbps, &f.UploadMbps, &f.BusyCores} {
+	for _, rate := range rates {
 		if !(*rate >= 0 && *rate <= mostRate) { // also if it is not a number
 			*rate = 0
 		}

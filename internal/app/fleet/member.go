@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/archive/replays"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
@@ -34,6 +35,8 @@ type Duty struct {
 	Resting bool
 	// HasTCP is false if another program has taken its TCP port.
 	HasTCP bool
+	// Replay is as in Figures.
+	Replay *replays.Load
 }
 
 // MemberConfig is what a Member needs.
@@ -85,7 +88,7 @@ func (m *Member) Run(ctx context.Context) error {
 
 func (m *Member) checkIn(duty Duty) {
 	figures := m.meter.read(time.Now(), processorTime(), duty.Full, duty.Small)
-	figures.Name, figures.Version, figures.Serves = m.cfg.Name, m.cfg.Version, duty.Serves
+	figures.Name, figures.Version, figures.Serves, figures.Replay = m.cfg.Name, m.cfg.Version, duty.Serves, duty.Replay
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.last.Number, m.last.Leaving, m.last.Figures, m.last.HasTCP = m.last.Number+1, false, figures, duty.HasTCP

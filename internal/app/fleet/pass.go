@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// A Pass is the secret by which the origins know the operator's own servers. It unlocks nothing else. The zero value is none.
+// A Pass is the secret by which the origins know the operator's own servers. Package forward uses it too. The zero value is none.
 type Pass mac
 
 // PassOf returns a broadcast's pass. It follows from the console's token too, so that the operator replaces it with that.

@@ -22,13 +22,15 @@ const (
 )
 
 // TestPorts calls each server's TCP port now and then, until ctx ends. It calls only the address and port number that the server has
-// proved to be its own, and sends nothing there.
-func (l *List) TestPorts(ctx context.Context) error {
+// proved to be its own, and sends nothing there. The call shows the origin's address, so it is made only where mayCall allows.
+func (l *List) TestPorts(ctx context.Context, mayCall func(netip.AddrPort) bool) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for wait.For(ctx, time.Second) {
 		for key, addr := range l.dueForTest() {
-			calls.Go(func() { l.tested(key, addr, call(ctx, addr)) })
+			if mayCall(addr) {
+				calls.Go(func() { l.tested(key, addr, call(ctx, addr)) })
+			}
 		}
 	}
 	return nil

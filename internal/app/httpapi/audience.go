@@ -22,11 +22,20 @@ type Audience struct {
 	Unheard int `json:"unheard"`
 	// Changing is by how many each of the first four may be off, because people were changing between them in that second.
 	Changing int `json:"changing"`
+	// BesideLargest is how many people are left without the child that counts most, and those who have no parent. One liar cannot raise it beyond the truth.
+	BesideLargest int `json:"beside_largest_branch"`
 	// Unanswered are browsers that are calling faster than the origin can connect them. The figures may lack those too.
 	Unanswered int `json:"unanswered"`
 	// These are parts of Queue, for whom the spare slots are of no use.
 	QueueTooSlow    int `json:"queue_too_slow"`
 	QueueOutOfReach int `json:"queue_out_of_reach"`
+
+	// Phones are the phones and tablets among Watching and Small. PhonesRelaying are those that have children, and FedByPhones counts those children.
+	Phones         int `json:"phones"`
+	PhonesRelaying int `json:"phones_relaying"`
+	FedByPhones    int `json:"fed_by_phones"`
+	// PhoneBytes is what phones have passed on since this run of the origin began.
+	PhoneBytes int64 `json:"phone_bytes"`
 
 	// LostShare is the share of the audience's seconds that were not played in the full picture lately.
 	LostShare float64 `json:"lost_share"`
@@ -48,11 +57,12 @@ func audienceOf(origin tree.Status) *Audience {
 	if p == nil {
 		return nil
 	}
-	q, c := origin.Origin.Quality, origin.Origin.Caveats
+	q, c, phones := origin.Origin.Quality, origin.Origin.Caveats, origin.Origin.Phones
 	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued), NoPicture: int(p.Behind + p.Queued),
 		Small: int(origin.Origin.Small), SmallByNeed: int(origin.Origin.SmallByNeed), DarkShare: q.Recent.DarkShare(),
-		CountAgeS: c.Age.Seconds(), Unheard: int(c.Unheard), Changing: int(c.Changing), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
+		CountAgeS: c.Age.Seconds(), Unheard: int(c.Unheard), Changing: int(c.Changing), BesideLargest: int(c.BesideLargest), Unanswered: c.Unanswered, QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
+		Phones: int(phones.Watching), PhonesRelaying: int(phones.Relaying), FedByPhones: int(phones.Fed), PhoneBytes: int64(q.Total.On.PhoneBytes),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
 	everybody, unable := a.Watching+a.Small+a.NoPicture, a.SmallByNeed+a.QueueTooSlow

@@ -58,13 +58,22 @@ func (s *Server) SharedURL() string {
 // Guarded adds a route that only those whom the guard admits may use. Their bodies may take any time, as a source's does.
 func (s *Server) Guarded(pattern string, handler http.Handler) {
 	s.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		ctx := context.WithValue(r.Context(), arrivalKey{}, time.Now())
 		if refusal := s.guard(r); refusal != nil {
 			refusal.write(w)
 			return
 		}
 		http.NewResponseController(w).SetReadDeadline(time.Time{})
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+type arrivalKey struct{}
+
+// ArrivalOf returns when a guarded request came. The guard may have kept it waiting since.
+func ArrivalOf(r *http.Request) time.Time {
+	at, _ := r.Context().Value(arrivalKey{}).(time.Time)
+	return at
 }
 
 // ErrNotSaved marks a control's error as the disk's fault, and not the request's.

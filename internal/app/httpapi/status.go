@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/app/fleet"
 	"umbra/internal/app/peer"
+	"umbra/internal/app/shelter"
 	"umbra/internal/base/health"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/transport"
@@ -27,6 +28,7 @@ type Status struct {
 
 	State        playout.State  `json:"state"`
 	LagS         float64        `json:"lag_s"`
+	LagMarginS   float64        `json:"lag_margin_s,omitzero"`
 	OriginTimeMS int64          `json:"origin_time_ms,omitzero"`
 	Played       uint64         `json:"played"`
 	WaitS        float64        `json:"wait_s"`
@@ -37,6 +39,7 @@ type Status struct {
 	Parent      string        `json:"parent"`
 	AlsoFrom    []string      `json:"also_from,omitempty"`
 	SmallParent string        `json:"small_parent,omitempty"`
+	Past        Past          `json:"past,omitzero"`
 	Standby     string        `json:"standby"`
 	Depth       int           `json:"depth"`
 	Children    []Child       `json:"children"`
@@ -61,13 +64,14 @@ type Status struct {
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.
-	Showing      *Showing      `json:"showing,omitempty"`
-	Indoors      Indoors       `json:"indoors,omitzero"`
-	Origin       *Origin       `json:"origin,omitempty"`
-	Backup       *Backup       `json:"backup,omitempty"`
-	Directing    *Directing    `json:"directing,omitempty"`
-	SmallPicture *SmallPicture `json:"small_picture,omitempty"`
-	Fleet        *fleet.Status `json:"fleet,omitempty"`
+	Showing      *Showing        `json:"showing,omitempty"`
+	Indoors      Indoors         `json:"indoors,omitzero"`
+	Origin       *Origin         `json:"origin,omitempty"`
+	Backup       *Backup         `json:"backup,omitempty"`
+	Directing    *Directing      `json:"directing,omitempty"`
+	SmallPicture *SmallPicture   `json:"small_picture,omitempty"`
+	Fleet        *fleet.Status   `json:"fleet,omitempty"`
+	Shelter      *shelter.Status `json:"shelter,omitempty"`
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`
@@ -90,6 +94,13 @@ type Showing struct {
 
 func showingOf(s pictures.Showing) *Showing {
 	return &Showing{s.Picture, s.Why, s.State, s.Lag.Seconds(), s.Offered, s.SavesData}
+}
+
+// Past is a tree.PastStatus.
+type Past struct {
+	Parent   string `json:"parent"`
+	Children int    `json:"children"`
+	Lent     bool   `json:"lent"`
 }
 
 // Indoors is what a viewer shares with other screens on its local network.
@@ -182,6 +193,7 @@ func StatusOf(p peer.Status) Status {
 	s := Status{
 		State:        p.State,
 		LagS:         p.Lag.Seconds(),
+		LagMarginS:   p.LagMargin.Seconds(),
 		OriginTimeMS: time.Duration(p.OriginNow).Milliseconds(),
 		Played:       p.Played,
 		WaitS:        p.Wait.Seconds(),
@@ -192,6 +204,7 @@ func StatusOf(p peer.Status) Status {
 		AlsoFrom:     namesOf(p.AlsoFrom),
 		SmallParent:  nameOf(p.SmallParent),
 		Indoors:      Indoors{p.Indoors.Screens, p.Indoors.Fed, p.Indoors.Children, p.Indoors.Unreached, p.Indoors.Crowded, p.Indoors.NoRelay},
+		Past:         Past{nameOf(p.Past.Parent), p.Past.Children, p.Past.Lent},
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
 		Children:     make([]Child, len(p.Children)),

@@ -174,7 +174,7 @@ func (f *Folder) undecided() health.Warning {
 	return health.Warning{
 		Code: "leftovers-kept", Severity: health.Notice,
 		Text:   fmt.Sprintf("Some sound or pictures fit into no second of the stream, so they are only in %s.", f.path),
-		Advice: "Play those files, since they may be from off air. Add any that you want to the archive with 'umbra archive add', and then delete them.",
+		Advice: "Play those files, since they may be from off air. Move them out of the data folder, and then add any that you want to the archive with 'umbra archive add'.",
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/forward"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
@@ -76,11 +77,13 @@ func (o *origin) ownAddr(ctx context.Context) netip.AddrPort {
 	own := o.Link.Origins
 	if o.privateAddr.IsValid() {
 		return o.privateAddr
+	} else if o.hidden() {
+		own = forward.SeatOf(o.isBackup).Doors(o.behind)
 	} else if o.cfg.Backup != nil {
 		own = own[len(o.cfg.Backup.Origins):]
 	}
 	if addrs, _ := invite.Resolve(ctx, own[:min(1, len(own))]); len(addrs) > 0 {
-		return addrs[0]
+		return o.shelter.Aliases(addrs)[0]
 	}
 	return netip.AddrPort{}
 }
@@ -147,7 +150,7 @@ func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Back
 // missesOther reports whether an origin that has not met the other since its start should have.
 // An operator who gives a backup up takes its address out of the link.
 func (o *origin) missesOther() bool {
-	return o.director.Directing().HadBackup && len(o.Link.Origins) > 1 && time.Since(o.started) >= settleBackup
+	return o.director.Directing().HadBackup && o.mayLinkTwo() && time.Since(o.started) >= settleBackup
 }
 
 // linkWithBoth adds the other origin's address to the link if that lacks it, and a backup's own from outside its router.
@@ -234,6 +237,9 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 	if b.Present && !(w.viewersMayUse(p.Other.Addr) && w.viewersMayUse(p.Other.OwnAddr)) {
 		unlinked.Text = "The first origin's link does not name the backup, and the two know each other only by private addresses. No viewer would follow a takeover."
 		unlinked.Advice = "Give both origins an --advertise for each of the two public addresses, with their own first."
+	}
+	if w.hidden() {
+		unlinked.Advice = "Start the first origin again without --no-backup, give both the same servers, and share its link."
 	}
 	w.Health.RaiseIf(b.Present && !b.InLink, unlinked)
 }

@@ -18,7 +18,10 @@ func (o *origin) loadDecisions() (err error) {
 	record, backup := o.record.current(), o.isBackup
 	o.director, err = director.Open(director.Config{
 		Dir: o.Dir, Log: o.Log, Health: o.Health, Now: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()),
-		Flags: director.Flags{Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, Backup: backup},
+		Flags: director.Flags{
+			Expect: o.cfg.Expect, ExpectAt: o.cfg.ExpectAt,
+			Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, PhonesOff: o.cfg.PhonesOff, Backup: backup,
+		},
 		// A backup has the other origin to tell it everything.
 		NewBroadcast: o.FreshKey, LostDisk: o.recordLost && !backup, Restored: archive.Restored(o.Dir.Path),
 		Ended: record.Ended, EndedAt: record.Decided,

@@ -105,7 +105,7 @@ func (o *origin) toldFlagIsOld(set decision.Set) bool {
 
 // showEnded puts a notice in place of the warnings about the source and the audience, whose advice does not apply after the end.
 func (o *origin) showEnded(ended bool) {
-	for _, prefix := range []string{"encoder-", "viewers-", fleet.WarningPrefix, "origin-unreached", dropWarning, twoSources.Code} {
+	for _, prefix := range []string{"encoder-", "viewers-", "small-thinned", fleet.WarningPrefix, "origin-unreached", dropWarning, twoSources.Code} {
 		if o.Health.Unmute(prefix); ended {
 			o.Health.Mute(prefix)
 		}

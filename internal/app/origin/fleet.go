@@ -41,7 +41,9 @@ func (o *origin) listServers() {
 	})
 	o.Socket.Divert(socket.Fleet, door.Receive)
 	o.Go(door.Run)
-	o.Go(s.list.TestPorts)
+	o.Go(func(ctx context.Context) error {
+		return s.list.TestPorts(ctx, func(server netip.AddrPort) bool { return !o.hidden() || o.shelter.Feeds(server) })
+	})
 	o.Go(o.followEntries)
 	o.Go(onDisk(func(ctx context.Context) { s.list.Keep(ctx, o.Dir) }))
 	o.Web.Guarded("GET /control/server-pass", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

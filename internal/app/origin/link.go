@@ -17,6 +17,11 @@ import (
 func (o *origin) makeLink() error {
 	bound := o.Socket.Addr()
 	o.Link.Key = o.Key.Public()
+	if err := o.chooseServers(); err != nil {
+		return err
+	} else if o.hidden() {
+		o.linkDoors()
+	}
 	if len(o.cfg.Advertise) > invite.MaxOrigins {
 		return fmt.Errorf("--advertise takes at most %d addresses", invite.MaxOrigins)
 	}
@@ -43,8 +48,8 @@ func (o *origin) makeLink() error {
 			o.leaveOutPrivate()
 		}
 	}
-	if len(o.cfg.Entries) > invite.MaxEntries {
-		return fmt.Errorf("--entry takes at most %d addresses", invite.MaxEntries)
+	if len(o.cfg.Entries)+len(o.behind) > invite.MaxEntries {
+		return fmt.Errorf("--entry takes at most %d addresses, less one for each --server", invite.MaxEntries)
 	}
 	for _, text := range o.cfg.Entries {
 		address, err := advertised(text, invite.UsualPort)
@@ -53,7 +58,7 @@ func (o *origin) makeLink() error {
 		}
 		o.Link.Entries = append(o.Link.Entries, address)
 	}
-	if last := o.LastPort(role.UDP); last != 0 && last != bound.Port() && len(o.cfg.Advertise) == 0 {
+	if last := o.LastPort(role.UDP); last != 0 && last != bound.Port() && len(o.cfg.Advertise) == 0 && !o.hidden() {
 		o.Health.Raise(health.Warning{
 			Code: "link-changed", Severity: health.Critical,
 			Text:   fmt.Sprintf("The origin last listened on port %d and now on %d, so earlier links no longer lead here.", last, bound.Port()),

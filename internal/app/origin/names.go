@@ -25,7 +25,8 @@ func (o *origin) followNames(ctx context.Context) error {
 			continue
 		}
 		last = time.Now()
-		if found, _ := invite.Resolve(ctx, o.Link.Origins); len(found) > 0 && !slices.Equal(found, o.linkAddrs()) {
+		found, _ := invite.Resolve(ctx, o.Link.Origins)
+		if found = o.shelter.Aliases(found); len(found) > 0 && !slices.Equal(found, o.linkAddrs()) {
 			o.resolved.Store(&found)
 			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { node.SetOrigins(found) })
 		}

@@ -20,6 +20,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/sender/receiver"
+	"umbra/internal/app/shelter"
 	"umbra/internal/app/shrinker"
 	"umbra/internal/app/web"
 	"umbra/internal/archive"
@@ -56,6 +57,8 @@ type Config struct {
 	StdinIsFile bool          // so it is a recording
 	Advertise   []string      // hosts for the link, each with or without a port
 	Entries     []string      // likewise, the entry peers for the link
+	Servers     []string      // likewise, those behind which the origin stays
+	NoBackup    bool          // the link leaves out the backup's doors on those servers
 	Upload      unit.Rate
 	Rate        unit.Rate // the stream's
 	Small       unit.Rate // the small picture's, or zero for none
@@ -64,6 +67,9 @@ type Config struct {
 	TrustedKeepers []identity.Key
 	Title          string
 	StartsMS       int64        // when the show begins, in Unix milliseconds, or zero
+	Expect         string       // --expect, as it was typed
+	ExpectAt       string       // likewise
+	PhonesOff      bool         // no phone may relay
 	Reopen         bool         // take back an earlier "end broadcast"
 	Backup         *invite.Link // the first origin's, if this one is its backup
 }
@@ -88,6 +94,8 @@ type origin struct {
 	director   *director.Director
 	history    *history
 	servers    servers
+	behind     []invite.Address // the servers that hide it, if any
+	shelter    *shelter.Origin  // nil without those
 	keep       *archive.Origin
 	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
 	// privateAddr is a backup's own, if its link leaves that out.
@@ -117,11 +125,12 @@ func (o *origin) run(ctx context.Context) error {
 	}
 	defer d.Close()
 	o.Daemon, o.history = d, newHistory(dir, d.Log)
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.openLeftovers, o.listenForEncoders, o.takeSenders, o.attachDirector} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.hide, o.makeRoot, o.openLeftovers, o.listenForEncoders, o.takeSenders, o.attachDirector} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
+	defer o.callServers(ctx)()
 	o.started = time.Now()
 	o.route()
 	o.listServers()
@@ -131,6 +140,7 @@ func (o *origin) run(ctx context.Context) error {
 	o.Go(o.record.run)
 	o.Go(o.history.run)
 	o.Go(o.small.Run)
+	o.Go(o.watchForWaking)
 	o.EachSecond(o.watcher())
 	o.EachSecond(o.followWallClock)
 	o.EachSecond(o.notePeers)
@@ -143,7 +153,7 @@ func (o *origin) run(ctx context.Context) error {
 	return errors.Join(err, accounts.close(), o.leftovers.close())
 }
 
-// openDisk puts a new key on disk before any link that names it is shown. The
+// openDisk puts a new key on disk, and its note, before any link that names it is shown. The
 // origin waits for no other write.
 func (o *origin) openDisk() (err error) {
 	if err := o.SaveKey(); err != nil {
@@ -158,6 +168,9 @@ func (o *origin) openDisk() (err error) {
 	o.recordLost = !o.FreshKey && reflect.ValueOf(o.record.current()).IsZero()
 	o.chooseSeat()
 	o.holdOldSecrets()
+	if o.FreshKey {
+		o.noteSecrets() // or a restart just after this start would pass for one of the computer
+	}
 	return nil
 }
 
@@ -168,8 +181,13 @@ func (o *origin) makeRoot() (err error) {
 	starting, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
 	own, _ := invite.Resolve(starting, o.Link.Origins)
-	o.MapPort(own, o.mapped)
-	archiving := o.ArchiveConfig()
+	own = o.shelter.Aliases(own)
+	archiving, config := o.ArchiveConfig(), tree.Config{Origins: own, Upload: o.cfg.Upload}
+	if o.hidden() {
+		archiving.Shelter, config.Shelter = o.shelter, o.shelter
+	} else {
+		o.MapPort(own, o.mapped)
+	}
 	archiving.Standby, archiving.Guest = o.isBackup, o.sendersProtocol()
 	archiving.Trusted = o.cfg.TrustedKeepers
 	keep := archive.NewOrigin(archiving)
@@ -180,6 +198,14 @@ func (o *origin) makeRoot() (err error) {
 	keep.TurnedAway = func(caller netip.AddrPort) {
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { node.Witness(now, caller) })
 	}
+	keep.ServeBridged(func(seq uint64) (c *chunk.Chunk) {
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
+			if acting := node.Acting(); acting != nil {
+				c = acting.LendBridged(now, seq)
+			}
+		})
+		return c
+	})
 	keep.AwaitDecisions(func() (until unit.Instant) {
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { until = node.DecisionsKnownUntil() })
 		return until
@@ -207,25 +233,26 @@ func (o *origin) makeRoot() (err error) {
 		}),
 		Stream: func(channel io.ReadWriteCloser, _ netip.AddrPort) { keep.ServeTab(channel, o.Socket.ShareQUICLimit) },
 		Origin: &failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
-			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
-			Key:        o.Key.Private(),
-			Rate:       o.director.Rate(),
-			SmallRate:  o.small.Rate(),
-			Began:      unit.Instant(o.Key.Made.UnixNano()),
-			Restarted:  !o.FreshKey,
-			Reserved:   o.record.reserved(),
-			ReservedAt: instantOf(o.record.current().At),
-			Seen:       o.record.current().Seen,
-			SeenAt:     instantOf(o.record.current().SeenAt),
-			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
-			Notes:      o.notes,
-			Label:      counts.label,
-			Retime:     counts.retime,
-			Span:       media.Span,
-			Unshown:    keep.Unshown,
-			Dropped:    o.record.drop,
-			SetAside:   o.setAside,
-			Backup:     o.isBackup,
+			Config:       config,
+			Key:          o.Key.Private(),
+			NamesServers: len(o.Link.Entries) > 0,
+			Rate:         o.director.Rate(),
+			SmallRate:    o.small.Rate(),
+			Began:        unit.Instant(o.Key.Made.UnixNano()),
+			Restarted:    !o.FreshKey,
+			Reserved:     o.record.reserved(),
+			ReservedAt:   instantOf(o.record.current().At),
+			Seen:         o.record.current().Seen,
+			SeenAt:       instantOf(o.record.current().SeenAt),
+			Reserve:      func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
+			Notes:        o.notes,
+			Label:        counts.label,
+			Retime:       counts.retime,
+			Span:         media.Span,
+			Unshown:      keep.Unshown,
+			Dropped:      o.record.drop,
+			SetAside:     o.setAside,
+			Backup:       o.isBackup,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnSeatTaken: o.watchSeat(), Counter: counts,
 			OnOthersChunk: func(c *chunk.Chunk) {
@@ -254,6 +281,7 @@ func (o *origin) route() {
 	o.Serve(o.guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
 		s.SmallPicture, s.Fleet = o.small.Status(), o.servers.status()
+		s.Shelter = o.shelter.Status()
 		s.Directing = o.director.Directing()
 		shown, _ := chunk.SplitNotes(o.notes())
 		s.Programme = tree.Programme(shown, o.Peer.Status().EndUnsure)

@@ -60,7 +60,7 @@ func (o *origin) askKeepers(ctx context.Context, heldSince time.Time) {
 
 // peersHaveConfirmed reports whether the secrets need the operator no longer. The vouching for the archive, at either origin, says nothing about them.
 //
-// A disk that is known to be a copy needs peers who must know of any replacement. Any other needs one of its earlier peers, if it had any.
+// A disk that is known to be a copy needs peers who must know of any replacement. Any other needs one of its earlier peers.
 // patient says that the keepers still have time to bring what a viewer cannot know.
 func (o *origin) peersHaveConfirmed(patient bool) bool {
 	if !o.hold.copied {
@@ -73,10 +73,10 @@ func (o *origin) peersHaveConfirmed(patient bool) bool {
 	return by.Other && other == "" || by.Keepers && o.hold.keepersAnswered.Load() && !o.hold.vouched
 }
 
-// hearsEarlierPeer is also true if there were none.
+// hearsEarlierPeer is also true if there were none, and the computer has stayed on. Its note then has any later secret.
 func (o *origin) hearsEarlierPeer(patient bool) bool {
 	h := &o.hold
-	if knew, open := o.keep.KnewPeers(); !h.hadPeers && !knew && (open || !patient) {
+	if knew, open := o.keep.KnewPeers(); !h.hadPeers && !h.afterBoot && !knew && (open || !patient) {
 		return true
 	}
 	if other := o.othersHold(); h.keepersAnswered.Load() || o.director.AgreesWithOther() && (other == "" || other == heldAfterRestart) {

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,10 @@ type recordState struct {
 	Decided unit.Instant `json:"decided,omitzero"`
 	// ReplacesFirst says that the origin has the first one's seat, though it is started with --backup.
 	ReplacesFirst bool `json:"replaces_first,omitzero"`
+	// Behind has the servers behind which the last run stayed.
+	Behind []string `json:"behind,omitempty"`
+	// OtherSite has the hosts at which those servers last saw the other origin. A keeper there is no host of its own.
+	OtherSite []netip.Addr `json:"other_site,omitempty"`
 	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
 	ReopenUsed bool `json:"reopen_used,omitzero"`
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.

@@ -95,6 +95,7 @@ func lookOf(p peer.Status, warnings []health.Warning) recap.Look {
 		Totals: recap.Sums{
 			Owed: int64(s.Origin.OwedS), Lost: int64(s.Origin.LostS), Small: int64(s.Origin.SmallS), Dropped: int64(s.Origin.DroppedChunks),
 			Program: int64(on.Programs), Browser: int64(on.Browsers), Phone: int64(on.Phones), Unaccounted: int64(p.Origin.Quality.Total.Unaccounted),
+			FedByPhones: int64(on.FedByPhones), PhoneBytes: int64(on.PhoneBytes),
 		},
 	}
 	if a := s.Origin.Audience; a != nil {

@@ -50,7 +50,7 @@ func (o *origin) chooseSeat() {
 
 // watchSeat returns failover.BroadcasterConfig.OnSeatTaken.
 func (o *origin) watchSeat() func(tie bool) {
-	if o.cfg.Backup == nil && (len(o.Link.Origins) < 2 || o.cfg.Stdin != nil) {
+	if o.cfg.Backup == nil && (!o.mayLinkTwo() || o.cfg.Stdin != nil) {
 		return nil
 	}
 	taken := make(chan struct{}, 1)

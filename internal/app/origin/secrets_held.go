@@ -31,8 +31,9 @@ const (
 // replaced since. So they work for nobody, until peers or the operator have confirmed them.
 // A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
-	// These five say what the start found. copied says that the folder has only the key, or is known to be a copy.
-	copied, hadPeers bool
+	// These six say what the start found. copied says that the folder has only the key, or is known to be a copy.
+	// afterBoot says that the computer has restarted since the last run, as it does from a snapshot.
+	copied, hadPeers, afterBoot bool
 	// lastEpoch is that of the last run that the disk knows, and heldAfter that of the last from before the hold.
 	lastEpoch, heldAfter uint32
 	// vouched says that the operator had ended the archive's wait for its keepers before this start, so it cannot tell when they have answered.
@@ -43,6 +44,8 @@ type secretHold struct {
 	keepersAnswered atomic.Bool
 	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
 	keptByOperator atomic.Bool
+	// woken says that the hold was begun again after a leap of the clock. What the start found is then no longer its reason.
+	woken atomic.Bool
 	// unsaved says that the hold is over, and that the disk does not say so yet.
 	unsaved atomic.Bool
 
@@ -51,6 +54,8 @@ type secretHold struct {
 	telescopes []string
 	// printed is the token that was made for this process, if any.
 	printed atomic.Value
+	// firstEvent is the one that has it.
+	firstEvent atomic.Pointer[daemon.Ready]
 
 	// told is closed once it is known which token the operator needs, and asked once callers need wait no longer.
 	told, asked    <-chan struct{}
@@ -66,7 +71,7 @@ func (h *secretHold) printedToken() string {
 func (h *secretHold) waitsForOperator() bool { return h.on.Load() && h.declared.Load() }
 
 // onCopy reports whether the folder is a copy for which nobody has answered.
-func (h *secretHold) onCopy() bool { return h.copied && h.on.Load() }
+func (h *secretHold) onCopy() bool { return h.copied && h.on.Load() && !h.woken.Load() }
 
 var secretsHeld = health.Warning{
 	Code: "secrets-held", Severity: health.Degraded,
@@ -95,6 +100,7 @@ func (o *origin) holdOldSecrets() {
 	if h.heldAfter = h.lastEpoch; last.SecretsHeld {
 		h.hadPeers, h.heldAfter = true, last.HeldAfterEpoch // those who have come since know no more than this disk
 	}
+	h.afterBoot = o.secrets.noted.AfterBoot && !o.reseated
 	h.on.Store(!o.FreshKey)
 	// A token of the copy's may have leaked like its other secrets.
 	if !o.reseated && (archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path)) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
@@ -114,17 +120,21 @@ func (o *origin) declareHold() {
 	h.deciding.Lock()
 	defer h.deciding.Unlock()
 	defer h.tell()
-	if !h.on.Load() || h.declared.Load() {
-		return
+	if h.on.Load() && !h.declared.Load() {
+		o.declare(!h.copied, h.heldAfter)
 	}
+}
+
+// declare needs secretHold.deciding. It takes what the record is to say of the hold.
+func (o *origin) declare(afterRestart bool, afterEpoch uint32) {
 	o.record.update(func(s *recordState) {
 		if !s.SecretsHeld || s.HeldSince.IsZero() {
 			s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
 		}
-		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, !h.copied, h.heldAfter
+		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, afterRestart, afterEpoch
 	})
 	o.makeOwnToken()
-	h.declared.Store(true)
+	o.hold.declared.Store(true)
 	o.Health.Raise(secretsHeld)
 }
 
@@ -138,6 +148,7 @@ func (o *origin) emitOnceTold(emit func(any)) (wrapped func(any), announced <-ch
 			emit(event)
 			return
 		}
+		o.hold.firstEvent.Store(new(ready))
 		go func() {
 			defer done()
 			<-o.hold.told
@@ -172,6 +183,7 @@ func (o *origin) endHold(byOperator bool) {
 
 // saveEndOfHold records that for later starts. Callers do not wait for the disk, which may hang.
 func (o *origin) saveEndOfHold() error {
+	o.noteRun()
 	if !o.hold.unsaved.Load() {
 		return nil
 	}

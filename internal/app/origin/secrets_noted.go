@@ -27,11 +27,13 @@ type note struct {
 type runNote struct {
 	HadPeers  bool   `json:"had_peers,omitzero"`
 	LastEpoch uint32 `json:"last_epoch,omitzero"`
+	// AfterBoot says that the computer has restarted, and that nobody has confirmed the secrets since.
+	AfterBoot bool `json:"after_boot,omitzero"`
 }
 
 func (o *origin) runNote() runNote {
 	s, earlier := o.record.current(), o.secrets.noted
-	return runNote{s.HadPeers || earlier.HadPeers, max(s.lastEpoch(), earlier.LastEpoch)}
+	return runNote{s.HadPeers || earlier.HadPeers, max(s.lastEpoch(), earlier.LastEpoch), o.hold.afterBoot && o.hold.on.Load()}
 }
 
 // noteRun writes the note again if that has changed.
@@ -72,15 +74,16 @@ func (o *origin) noteSecrets() (again <-chan time.Time) {
 	return nil
 }
 
-// readNote returns what the note has, or nothing if there is none or it is damaged.
+// readNote returns what the note has. If it is missing or damaged, the computer is taken to have restarted.
 func (o *origin) readNote() (noted note) {
+	file := o.secretsNote()
 	sealer, err := newSealer(o.Key.Seed, notePurpose)
 	if err != nil {
 		return noted
 	}
-	record, err := sealer.Open(nil, nil, o.secretsNote().Load(), nil)
+	record, err := sealer.Open(nil, nil, file.Load(), nil)
 	if err != nil || json.Unmarshal(record, &noted) != nil {
-		return note{}
+		return note{runNote: runNote{AfterBoot: file.Possible()}}
 	}
 	return noted
 }

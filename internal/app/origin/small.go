@@ -20,7 +20,10 @@ func (o *origin) newShrinker() *shrinker.Shrinker {
 	return shrinker.New(shrinker.Config{
 		Asked: o.cfg.Small, Upload: o.cfg.Upload, Full: o.director.Rate, Health: o.Health,
 		Offer: func(rate unit.Rate) { o.Peer.SetSmallRate(rate) },
-		Send:  func(h chunk.Header, data []byte) { o.Peer.AddSmall(h, data) },
+		Send: func(h chunk.Header, data []byte) {
+			o.Peer.AddSmall(h, data)
+			o.keep.Small(h, data)
+		},
 	})
 }
 

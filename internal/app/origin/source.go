@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/shrinker"
 	"umbra/internal/base/health"
@@ -26,7 +27,7 @@ const (
 )
 
 // source lets one feed at a time write to the node, so that two can never be
-// mixed in a chunk. A new POST /source takes over with its first chunk. The
+// mixed in a chunk. A new POST /source takes over from older ones with its first chunk. The
 // encoders share one feed, which is on air (the active one) whenever no POST is sending.
 type source struct {
 	peer   *peer.Peer
@@ -83,8 +84,9 @@ func (s *source) countLostAtEnd() (waiting int) {
 // feed is an ingest.Sink. Its writes count only while it is on air.
 type feed struct {
 	*source
-	disconnect func() // ends a POST; nil for the encoders' feed
-	replaced   bool   // guarded by the peer's lock
+	disconnect func()    // ends a POST; nil for the encoders' feed
+	came       time.Time // when a POST arrived
+	replaced   bool      // guarded by the peer's lock
 }
 
 func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disconnect: disconnect} }
@@ -109,6 +111,11 @@ func (f *feed) begin(start func(*failover.Broadcaster, unit.Instant)) {
 			return
 		}
 		if old := f.onAir; old != nil && old != f {
+			if f.disconnect != nil && old.came.After(f.came) { // it was kept waiting, so its chunks are older than those on air
+				f.replaced = true
+				f.disconnect()
+				return
+			}
 			contested = now.Sub(f.heard) < postTimeout
 			if contested && f.disconnect == nil {
 				return
@@ -224,6 +231,7 @@ var (
 // ServeHTTP is POST /source. It answers when the body ends or is refused.
 func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	f := s.newFeed(func() { http.NewResponseController(w).SetReadDeadline(time.Now()) })
+	f.came = httpapi.ArrivalOf(r)
 	err := f.copy(framing.NewReader(r.Body))
 	code := http.StatusBadRequest
 	switch replaced := f.leave(); {

@@ -53,7 +53,7 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 			crowd.look(*audience, s.Origin.Spare)
 		}
 		o.small.Look(standsBy, onSmall)
-		o.warnIfUnreached(!p.Origin.Reached && !standsBy && seconds >= unreachedSeconds)
+		o.warnIfUnreached(!p.Origin.Reached && !o.hidden() && !standsBy && seconds >= unreachedSeconds)
 		o.Health.RaiseIf(len(p.Origin.Outdated) > 0, outdatedPrograms(p.Origin.Outdated))
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
 		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {

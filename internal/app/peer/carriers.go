@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"net/netip"
+
 	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/lan"
@@ -24,7 +26,11 @@ type browsers struct{ *webrtc.Server }
 var _ conn.LAN = carriers{}
 
 func newCarriers(cfg Config, self identity.ID) carriers {
-	port := tcp.New(cfg.Socket, cfg.Socket.Addr(), cfg.Origin == nil)
+	listen := cfg.Socket.Addr()
+	if cfg.Socket.Hidden() {
+		listen = netip.AddrPort{}
+	}
+	port := tcp.New(cfg.Socket, listen, cfg.Origin == nil)
 	port.TLS = cfg.Socket.AdoptTCP
 	server := webrtc.New(webrtc.Config{Port: port, Self: self, Stream: cfg.Stream})
 	indoors := lan.New(lan.Config{Port: server, Addr: cfg.Socket.Addr(), Browser: server.Browser, Join: lan.Join})
@@ -34,6 +40,9 @@ func newCarriers(cfg Config, self identity.ID) carriers {
 
 // AvoidUDP implements transport.Detourer.
 func (c carriers) AvoidUDP() { c.tcp.AvoidUDP() }
+
+// ResumeUDP implements conn.Detourer.
+func (c carriers) ResumeUDP() { c.tcp.ResumeUDP() }
 
 // Traits implements conn.Carrier.
 func (c carriers) Traits() nat.Traits {

@@ -18,6 +18,7 @@ import (
 	"net/netip"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/base/clock"
@@ -82,7 +83,8 @@ type Peer struct {
 	carriers   carriers // they wrap the socket
 	alarm      *alarm
 	crowd      crowd
-	handedOver chan struct{} // closed when the node is done quitting
+	handedOver chan struct{}             // closed when the node is done quitting
+	chargedAt  atomic.Pointer[time.Time] // see PaceStream
 
 	mu          sync.Mutex // guards all below, and the socket's outbox
 	node        tree.Node
@@ -194,6 +196,17 @@ func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
 	p.begin(nil)
 	act(p.node, p.now)
 	p.advance()
+}
+
+// PaceStream waits until so many bytes may leave on a browser's reliable channel, and returns false if they may not yet.
+// An idle node has few turns, and would be charged for them in lumps that look like an upload that is used up. So this gives it some.
+func (p *Peer) PaceStream(bytes int) bool {
+	const chargeEvery = 20 * time.Millisecond
+	now, last := time.Now(), p.chargedAt.Load()
+	if (last == nil || now.Sub(*last) > chargeEvery) && p.chargedAt.CompareAndSwap(last, &now) {
+		p.Do(func(tree.Node, unit.Instant) {})
+	}
+	return p.socket.ShareQUICLimit(bytes)
 }
 
 // exitOnPanic ends the process even if the caller would recover, as an HTTP handler does. A turn

@@ -106,10 +106,13 @@ type Sums struct {
 	Dropped int64 `json:"dropped_s" cbor:"8,keyasint,omitempty"`
 	// Unaccounted is how often a viewer came back and could not tell how much it had missed. The other sums lack that time.
 	Unaccounted int64 `json:"unaccounted,omitzero" cbor:"9,keyasint,omitempty"`
+	// FedByPhones were got from a phone, and PhoneBytes is what phones sent for them.
+	FedByPhones int64 `json:"fed_by_phones_s,omitzero" cbor:"10,keyasint,omitempty"`
+	PhoneBytes  int64 `json:"phone_bytes,omitzero" cbor:"11,keyasint,omitempty"`
 }
 
-func (s *Sums) fields() [9]*int64 {
-	return [...]*int64{&s.Owed, &s.Lost, &s.Small, &s.ByNeed, &s.Program, &s.Browser, &s.Phone, &s.Dropped, &s.Unaccounted}
+func (s *Sums) fields() [11]*int64 {
+	return [...]*int64{&s.Owed, &s.Lost, &s.Small, &s.ByNeed, &s.Program, &s.Browser, &s.Phone, &s.Dropped, &s.Unaccounted, &s.FedByPhones, &s.PhoneBytes}
 }
 
 func (s *Sums) add(more Sums, times int64) {

@@ -40,12 +40,21 @@ type Config struct {
 	Link invite.Link
 	// Gateway, if not nil, is an HLS playlist for browsers that cannot run umbra.
 	Gateway *url.URL
+	// Show, if not nil, is where the site has the show as files.
+	Show *Show
 	// Title is what the preview of a link to the page calls the show. It may be empty.
 	Title string
 	// LeftOut, if not nil, is told of names in the link that have no address, which the page then lacks.
 	LeftOut func(err error, onlyReplay bool)
 	// Inside, if not nil, is told of each address in the page that the internet cannot reach.
 	Inside func(netip.AddrPort)
+}
+
+// Show names the files of a show. Folder ends in a slash, and the page adds their extension to the other names.
+type Show struct {
+	Folder   string   `json:"folder"`
+	Lists    []string `json:"lists"`
+	Headings string   `json:"headings"`
 }
 
 // broadcast is what the page is told. A browser cannot look up a name, so these are IP addresses.
@@ -56,6 +65,7 @@ type broadcast struct {
 	Entries []netip.AddrPort `json:"entries"`
 	Keepers []netip.AddrPort `json:"keepers"`
 	Gateway string           `json:"gateway,omitempty"`
+	Show    *Show            `json:"show,omitempty"`
 }
 
 // ParseGateway reads the address of a gateway, with or without its playlist's name.
@@ -132,7 +142,7 @@ func (b broadcast) element() []byte {
 }
 
 func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
-	b.Link, b.Key = cfg.Link.String(), cfg.Link.Key
+	b.Link, b.Key, b.Show = cfg.Link.String(), cfg.Link.Key, cfg.Show
 	if cfg.Gateway != nil {
 		b.Gateway = cfg.Gateway.String()
 	}

@@ -16,6 +16,8 @@ var (
 	// neverWatching are functions that a watching page does not enter. What only they lead to is left out with them.
 	neverWatching = anyOf(
 		`main\.(newReplayer|\(\*replayer\))`,
+		// The replay's node among the peers has the whole module too.
+		`umbra/internal/archive/archived\.(OpenChunk|CutHead)`, `umbra/internal/tree/timeshift\.\(\*Node\)\.(Hold|learnRate)`, `umbra/internal/tree/upstream/ask\.\(\*Asker\)\.AskOwnAddress`,
 		// Go's tracer, profilers and debugging aids, which nothing switches on.
 		`runtime\.(traceLocker\.[A-Z]|traceAdvance|traceThreadDestroy|initMetrics|schedtrace|checkFinalizersAndCleanups|dumpScanStats|saveblockevent|runCheckmark)`,
 		`internal/bisect\.`,
@@ -32,7 +34,7 @@ var (
 	)
 	// onlyDirectly are functions that tables of methods and of algorithms name, but that a watching page does not reach through those.
 	onlyDirectly = anyOf(
-		`umbra/internal/archive/`,
+		`umbra/internal/archive/`, `umbra/internal/stream/chain\.(\(\*(merger|finder|run|second)\)|calendar\.)`,
 		`time\.\(?\*?(Time|Month|Weekday|Location)\b`, `net/netip\..*arshal`, `runtime\.\(\*Frames\)`,
 		`crypto/(internal/fips140/)?(nistec|sha3)`, `crypto/internal/fips140/(ecdh\.|drbg\.\(\*Counter|aes\.\(\*(CTR|CBC)|aes/gcm\.\(\*(CMAC|CounterKDF))`,
 		`crypto/ecdh\.(\(\*nistCurve\)|init\.func)`,

@@ -30,7 +30,7 @@ func main() {
 		n := newNode(broadcast, start)
 		obey = n.obey
 		worker.Call("setInterval", callback(n.report), statusEvery.Milliseconds())
-		n.report()
+		worker.Call("queueMicrotask", callback(n.report)) // the carrier has then heard what the browser can do
 	}
 	worker.Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
 		obey(args[0].Get("data"))

@@ -32,39 +32,44 @@ const usualLoad, mostCounted = 1500 * time.Millisecond, tuning.QueuedAfter - tim
 
 // node drives a pictures.Viewer with the browser's connections and timer, as package peer does with a socket.
 type node struct {
-	viewer   *pictures.Viewer
-	carrier  *carrier.Carrier
-	endpoint *transport.Endpoint
-	output   *output
-	parent   identity.ID // as the page was last told
-	notes    []byte      // likewise
+	key       ed25519.PrivateKey
+	broadcast identity.Key
+	viewer    *pictures.Viewer
+	carrier   *carrier.Carrier
+	endpoint  *transport.Endpoint
+	output    *output
+	parent    identity.ID // as the page was last told
+	wish      int         // the page's number for the second that it last asked for
+	notes     []byte      // likewise
 
 	clock *clock.Clock
 	armed unit.Instant // when the timer rings; zero once it has
 	timer js.Value
 	ring  js.Func
 
-	line    line
-	willing bool      // to relay, by the user's choice and the kind of line
-	limit   unit.Rate // as last given to the viewer
+	line     line
+	relaying relaying
+	limit    unit.Rate // as last given to the viewer
 }
 
 func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
-	public, key, _ := ed25519.GenerateKey(nil) // the browser's random numbers never fail
-	self, _ := identity.Of(public)             // nor does a key that was just made
-	n := &node{output: new(output), willing: start.Get("relay").Bool(), limit: tuning.WatchingUpload}
+	key, before := recallEarlier(start.Get("left"))
+	self, _ := identity.Of(key.Public().(ed25519.PublicKey)) // a key that comes from a seed is valid
+	n := &node{key: key, broadcast: identity.Key(broadcast), output: new(output), limit: tuning.WatchingUpload}
 	n.clock = clock.New(func(t time.Time) time.Time { return t })
 	n.carrier = carrier.New(start.Get("links"), n.receive)
 	n.endpoint = transport.NewEndpoint(key, broadcast, n.carrier)
 	n.ring = callback(func() { n.turn(func(unit.Instant) { n.armed = 0 }) })
 
-	cfg := tree.ViewerConfig{ShowsNotes: true, Leaf: start.Get("leaf").Bool(), Config: tree.Config{
+	n.relaying.facts.Device, n.relaying.page.Memory = deviceOf(start.Get("device")), memoryOf(start.Get("consent"))
+	cfg := tree.ViewerConfig{ShowsNotes: true, Past: n.pastConfig(), OnlyReplays: start.Get("onlyReplays").Truthy(), Phone: n.relaying.facts.Phone, Config: tree.Config{
 		Self: self, Broadcast: wire.TagOf(broadcast), Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
 		Origins: addresses(start.Get("origins")),
 	}}
 	cfg.Device = wire.Devices{Browsers: 1}
-	if cfg.Leaf {
+	if cfg.Phone {
 		cfg.Device = wire.Devices{Phones: 1}
+		n.carrier.FeedByChannel()
 	}
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
 	cfg.Waited = min(max(time.Duration(start.Get("loadedMs").Int())*time.Millisecond-usualLoad, 0), mostCounted)
@@ -73,13 +78,16 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 		*transport.Endpoint
 		playout.Sink
 	}{n.endpoint, sink{n.output, chunk.Full}})
-	n.line = line{download: unit.Rate(start.Get("downloadBps").Float()), savesData: start.Get("saveData").Bool()}
+	n.line = line{download: unit.Rate(start.Get("downloadBps").Float()), savesData: start.Get("device").Get("smallOnly").Bool()}
 	// The page is connected to one entry peer already, so that is asked first.
 	entries := addresses(start.Get("entries"))
 	if i := slices.IndexFunc(entries, func(a netip.AddrPort) bool { return a.String() == start.Get("first").String() }); i >= 0 {
 		n.viewer.AddEntries(entries[i : i+1])
 	}
 	n.viewer.AddEntries(entries)
+	if before.resumption != nil {
+		n.viewer.Resume(n.clock.Peek(), before.resumption, before.away)
+	}
 	return n
 }
 
@@ -102,7 +110,15 @@ func (n *node) turn(event func(now unit.Instant)) {
 	event(now)
 	n.viewer.SaveData(now, n.line.wantsSmall(now, n.viewer))
 	n.limitUpload(now)
+	n.relaying.decide(now, n.viewer, n.carrier.CanRelay()) // before anything more is sent, since the event may have told of another network
 	next := n.viewer.Advance(now)
+	notes := n.viewer.Full.Notes()
+	if !bytes.Equal(notes, n.notes) {
+		n.output.changed, n.notes = true, notes
+		n.relaying.heed(notes)
+		n.relaying.decide(now, n.viewer, n.carrier.CanRelay())
+		next = n.viewer.Advance(now)
+	}
 	n.carrier.Flush()
 	// A timer that rings too early costs less than setting it again for each datagram.
 	if n.armed == 0 || next < n.armed {
@@ -111,10 +127,12 @@ func (n *node) turn(event func(now unit.Instant)) {
 		worker.Call("clearTimeout", n.timer)
 		n.timer = worker.Call("setTimeout", n.ring, wait.Milliseconds())
 	}
-	if parent, notes := n.viewer.Parent(), n.viewer.Full.Notes(); n.output.changed || parent != n.parent || !bytes.Equal(notes, n.notes) {
-		n.output.changed, n.parent, n.notes = false, parent, notes
+	if parent := n.viewer.Parent(); n.output.changed || parent != n.parent {
+		n.output.changed, n.parent = false, parent
 		n.postStatus(now)
+		n.postResumption(now)
 	}
+	n.relaying.busy += n.clock.Peek().Sub(now)
 }
 
 func (n *node) receive(batch []datagram.Datagram) {
@@ -129,19 +147,25 @@ func (n *node) receive(batch []datagram.Datagram) {
 // obey carries out a message from the page.
 func (n *node) obey(message js.Value) {
 	switch message.Get("kind").String() {
-	case "relay":
-		n.willing = message.Get("on").Bool()
+	case "device":
+		n.relaying.facts.Device = deviceOf(message.Get("device"))
+		n.line.savesData = message.Get("device").Get("smallOnly").Bool()
 		n.report()
-	case "save-data":
-		n.line.savesData = message.Get("on").Bool()
+	case "answer":
+		n.relaying.page.Answer(message.Get("yes").Bool())
+		n.report()
+	case "other-tabs":
+		n.relaying.page.Share(memoryOf(message.Get("consent")))
 		n.report()
 	case "restart":
 		n.output.restart()
 		if message.Get("recent").Truthy() {
-			n.output.showRecent()
+			n.output.showRecent(n.viewer.Full.HasLentSlot(n.clock.Peek()))
 		}
 	case "past":
 		n.output.showPast(message)
+	case "look-back", "fetch", "loaded", "hold":
+		n.turn(func(now unit.Instant) { n.obeyPast(now, message) })
 	case "quit":
 		// A page that is closing cannot wait for its children to move, so it skips to the end of that wait. Its parent can then give them its slot.
 		n.turn(n.viewer.Quit)
@@ -150,10 +174,10 @@ func (n *node) obey(message js.Value) {
 	}
 }
 
-// limitUpload follows the user's choice, the stream's rate, and what the carrier has learnt about the browser and its line.
+// limitUpload follows the stream's rate, and what the carrier has learnt about the browser and its line.
 func (n *node) limitUpload(now unit.Instant) {
 	limit := tuning.WatchingUpload
-	if n.willing && n.carrier.CanFeed() && n.carrier.Carries(n.viewer.Full.Rate()) {
+	if n.carrier.CanFeed() && n.carrier.Carries(n.viewer.Full.Rate()) {
 		limit = 0
 	}
 	if limit != n.limit {
@@ -162,5 +186,10 @@ func (n *node) limitUpload(now unit.Instant) {
 	}
 }
 
-// report tells the page the status.
-func (n *node) report() { n.turn(func(unit.Instant) { n.output.changed = true }) }
+// report measures the processor, and tells the page the status.
+func (n *node) report() {
+	n.turn(func(now unit.Instant) {
+		n.relaying.measure(now, n.viewer)
+		n.output.changed = true
+	})
+}

@@ -4,9 +4,11 @@ package main
 
 import (
 	"syscall/js"
+	"time"
 
 	"umbra/internal/play/feed"
 	"umbra/internal/play/mixer"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 )
@@ -16,9 +18,11 @@ type output struct {
 	chooser mixer.Chooser
 	feed    feed.Feed
 	changed bool // the page has not had a status since a state changed
+	last    [chunk.Pictures]*chunk.Chunk
 
-	recent []mixer.Pick // from a keyframe on, for a page that returns to live
-	past   feed.Seeking // for the decoder that looks back
+	recent  []mixer.Pick // from a keyframe on, for a page that returns to live
+	shownAt time.Time    // when the last of those came
+	past    feed.Seeking // for the decoder that looks back
 }
 
 // A page that returns to live starts at a keyframe that is at least inHand chunks old, so that it has some video in hand.
@@ -41,7 +45,15 @@ func (s sink) Gap(from, to uint64) { s.record(object{"event": "gap", "from": fro
 
 func (s sink) Play(c *chunk.Chunk) {
 	s.show(s.chooser.Chunk(s.picture, c))
-	s.record(object{"event": "chunk", "seq": c.Seq}, c.Bytes())
+	line := object{"event": "chunk", "seq": c.Seq}
+	// A small chunk may go on from a full one.
+	for _, last := range [...]*chunk.Chunk{s.last[chunk.Full], s.last[s.picture]} {
+		if last != nil && c.Seq > last.Seq && chain.Seamless(last, c) {
+			line["follows"] = last.Seq
+		}
+	}
+	s.last[s.picture] = c
+	s.record(line, c.Bytes())
 }
 
 func (s sink) record(line object, data []byte) {
@@ -51,11 +63,9 @@ func (s sink) record(line object, data []byte) {
 
 func (o *output) show(picks []mixer.Pick) {
 	for _, c := range picks {
-		data := c.Bytes()
-		post("keep", object{
-			"seq": c.Seq, "picture": c.Picture.String(), "timeMs": milliseconds(c.Time), "keyframe": isKeyframe(c), "signed": arrayOf(c.SignedHeader()),
-		}, data)
-		o.showVideo(c.Picture, c.Moment(), data)
+		postChunk("keep", c, object{})
+		o.showVideo(c.Picture, c.Moment(), c.Bytes())
+		o.shownAt = time.Now()
 		o.recent = append(o.recent, c)
 		if n := len(o.recent) - inHand; n > 0 && (isKeyframe(o.recent[n]) || n > mostRecent) {
 			o.recent = append([]mixer.Pick{}, o.recent[n:]...)
@@ -81,11 +91,7 @@ func placeOf(seg *feed.Segment) object {
 
 // showPast answers with the segment of a chunk that was verified earlier, if it gives one.
 func (o *output) showPast(message js.Value) {
-	picture := chunk.Full
-	if message.Get("picture").String() == chunk.Small.String() {
-		picture = chunk.Small
-	}
-	seg := o.past.Add(message.Get("seek").Int(), picture, uint64(message.Get("seq").Float()), bytesOf(message.Get("bytes")))
+	seg := o.past.Add(message.Get("seek").Int(), pictureOf(message), seqOf(message), bytesOf(message.Get("bytes")))
 	if seg == nil {
 		post("checked", object{}, nil)
 		return
@@ -93,8 +99,11 @@ func (o *output) showPast(message js.Value) {
 	post("checked", object{"place": placeOf(seg)}, seg.Bytes)
 }
 
-// showRecent gives a new decoder the last seconds again.
-func (o *output) showRecent() {
+// showRecent gives a new decoder the last seconds again, unless they are old because the page has lent its slot to the past.
+func (o *output) showRecent(lent bool) {
+	if lent && time.Since(o.shownAt) > 2*time.Second {
+		o.recent = nil
+	}
 	for _, c := range o.recent {
 		o.showVideo(c.Picture, c.Moment(), c.Bytes())
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/archived"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
@@ -46,13 +47,19 @@ func (r *replayer) obey(message js.Value) {
 	case "headings":
 		r.postHeadings(bytesOf(message.Get("bytes")))
 	case "archived":
-		data, at, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
+		name := message.Get("name").String()
+		_, picture := archived.PictureOf(name)
+		data, at, err := archived.Open(r.broadcast, name, bytesOf(message.Get("bytes")))
 		genuine := err == nil && (at.Seq > r.last || chunk.EpochOf(at.Seq) != chunk.EpochOf(r.last))
 		if genuine {
 			r.last = at.Seq
-			r.output.showVideo(chunk.Full, chunk.Moment{Seq: at.Seq, Time: at.Time}, data)
+			r.output.showVideo(picture, chunk.Moment{Seq: at.Seq, Time: at.Time}, data)
 		}
 		post("checked", object{"genuine": genuine}, nil)
+	case "verified":
+		r.last = seqOf(message)
+		r.output.showVideo(pictureOf(message), chunk.Moment{Seq: r.last, Time: unit.Instant(durationOf(message.Get("timeMs")))}, bytesOf(message.Get("bytes")))
+		post("checked", object{"genuine": true}, nil)
 	case "open":
 		data, _, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
 		post("checked", object{"genuine": err == nil}, data)
@@ -94,7 +101,7 @@ func (r *replayer) postShow() {
 	}
 	for _, row := range r.survey.Show(read) {
 		if row.Available {
-			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen, row.At.CaughtUp, row.MaybeOffAir)
+			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break, row.At.Unseen, row.At.CaughtUp, row.MaybeOffAir, row.AfterEnd)
 		} else {
 			unavailable++
 		}

@@ -32,17 +32,19 @@ func (n *node) postStatus(now unit.Instant) {
 	c, shown := s.Counters, &n.output.chooser
 	status := object{
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
-		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "also_from": alsoFrom, "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
+		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "small_parent": nameOf(n.viewer.SmallParent()), "also_from": alsoFrom, "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
+		"past":    object{"parent": nameOf(s.Past.Parent), "children": s.Past.Children, "lent": s.Past.Lent},
 		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers,
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{
 			"chunks": c.Chunks, "gaps": c.Gaps, "skips": c.Skips, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "shortages": c.Shortages, "sent_bytes": c.SentBytes,
 		},
-		"player":  object{"chunks": shown.Chunks, "skips": shown.Skips, "chunk_interval_s": shown.Interval.Seconds()},
-		"showing": showingOf(n.line.explain(n.viewer.Showing(now))),
-		"memory":  object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
-		"notes":   string(tree.Programme(s.Notes, s.EndUnsure)), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
+		"player":   object{"chunks": shown.Chunks, "skips": shown.Skips, "chunk_interval_s": shown.Interval.Seconds()},
+		"relaying": n.relaying.status(n.viewer),
+		"showing":  showingOf(n.line.explain(n.viewer.Showing(now))),
+		"memory":   object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
+		"notes":    string(tree.Programme(s.Notes, s.EndUnsure)), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
 	if in := s.Indoors; in != (tree.IndoorsStatus{}) {
 		status["indoors"] = object{"screens": in.Screens, "fed": in.Fed, "feeds": in.Children, "unreached": in.Unreached, "crowded": in.Crowded, "no_relay": in.NoRelay}

@@ -27,11 +27,24 @@ func (v *viewer) openGateway() (string, error) {
 		return "", err
 	}
 	variants := play.NewVariants(v.hub, v.smallHub, func() bool { return v.Peer.Status().Showing.Offered })
+	full := variants.Gateways[chunk.Full]
+	full.Fetch = func(ctx context.Context, last uint64) (*chunk.Chunk, error) {
+		c, err := v.keeper.BridgedAfter(ctx, last)
+		if err != nil {
+			v.Log.Warn("the gateway skips seconds of the full picture, since the origin did not give them", "after", last, "err", err)
+		}
+		return c, err
+	}
+	v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) {
+		node.OnBridged(func(b playout.Bridged) { full.NoteBridged(b.Seq) })
+	})
 	for picture, gateway := range variants.Gateways {
 		v.Go(gateway.Run)
 		v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway, chunk.Picture(picture)); return nil })
 	}
-	v.Go(func(ctx context.Context) error { return httpapi.Serve(ctx, listener, variants, v.Log) })
+	v.Go(func(ctx context.Context) error {
+		return httpapi.Serve(ctx, listener, play.WithReplay(variants, v.keeper.Handler()), v.Log)
+	})
 	return "http://" + ownaddr.Shared(listener.Addr()).String() + "/live.m3u8", nil
 }
 

@@ -1,6 +1,7 @@
 package viewer
 
-// An origin whose disk hung before a power cut has lost seconds that its viewers still keep. Those that it feeds itself give them back.
+// An origin whose disk hung before a power cut has lost seconds that its viewers still keep. Those that it feeds itself keep what they play
+// for that, whether or not their page is open. They and the servers give those seconds back.
 
 import (
 	"context"
@@ -21,6 +22,7 @@ const (
 
 // giveBackClock says when a viewer asks. A restart of the origin shows as a change of the viewer's state, or of its chunks' epoch.
 type giveBackClock struct {
+	asks  bool // it is a server, or the origin has fed it
 	state playout.State
 	epoch uint32 // of the newest chunk played, or zero
 	tries int
@@ -29,11 +31,11 @@ type giveBackClock struct {
 
 // isDue takes the viewer's status, about once a second.
 func (c *giveBackClock) isDue(now time.Time, s tree.Status) bool {
-	if s.Played == 0 {
+	if c.asks = c.asks || s.Depth == 1; s.Played == 0 {
 		return false
 	}
 	epoch := chunk.EpochOf(s.Played)
-	if c.epoch != 0 && (s.Depth != 1 || s.State != c.state || epoch != c.epoch) {
+	if c.asks && c.epoch != 0 && (s.State != c.state || epoch != c.epoch) {
 		c.tries, c.due = giveBackTries, now.Add(giveBackEvery)
 	}
 	c.state, c.epoch = s.State, epoch
@@ -45,8 +47,11 @@ func (c *giveBackClock) isDue(now time.Time, s tree.Status) bool {
 }
 
 func (v *viewer) giveBackLostSeconds() {
-	var clock giveBackClock
+	clock := giveBackClock{asks: v.cfg.Relay}
 	v.EachSecond(func(ctx context.Context, p peer.Status) {
+		if p.Depth == 1 {
+			v.past.Start()
+		}
 		if !clock.isDue(time.Now(), p.Status) || len(v.past.Seconds()) == 0 {
 			return
 		}

@@ -10,19 +10,23 @@ import (
 	"umbra/internal/tree"
 )
 
-func TestOnlyAViewerThatTheOriginFeedsAsksWhatARestartHasLost(t *testing.T) {
+func TestOnlyAViewerThatTheOriginHasFedAsksWhatARestartHasLost(t *testing.T) {
 	before, thrice := tree.Status{Depth: 1, State: playout.Live, Played: chunk.Number(1, 5)}, []int{70, 130, 190}
 	for name, c := range map[string]struct {
-		after tree.Status // from second 10 on
+		depth int // before second 10
+		after tree.Status
 		asks  []int
 	}{
-		"with no restart":      {before, nil},
-		"if the show goes on":  {tree.Status{Depth: 1, State: playout.Live, Played: chunk.Number(3, 5)}, thrice},
-		"with no source":       {tree.Status{Depth: 1, State: playout.SourceIdle, Played: before.Played}, thrice},
-		"below another viewer": {tree.Status{Depth: 2, State: playout.Live, Played: chunk.Number(3, 5)}, nil},
+		"with no restart":           {1, before, nil},
+		"if the show goes on":       {1, tree.Status{Depth: 1, State: playout.Live, Played: chunk.Number(3, 5)}, thrice},
+		"with no source":            {1, tree.Status{Depth: 1, State: playout.SourceIdle, Played: before.Played}, thrice},
+		"below another viewer":      {2, tree.Status{Depth: 2, State: playout.Live, Played: chunk.Number(3, 5)}, nil},
+		"moved down by the restart": {1, tree.Status{Depth: 2, State: playout.Live, Played: chunk.Number(3, 5)}, thrice},
 	} {
 		var clock giveBackClock
 		var asks []int
+		before := before
+		before.Depth = c.depth
 		for second, status := 0, before; second < 600; second++ {
 			if second == 10 {
 				status = c.after

@@ -23,6 +23,7 @@ func (v *viewer) startKeeping(exit func()) {
 	cfg, chosen := v.ArchiveConfig(), v.settings.read()
 	cfg.KeepBytes, cfg.CheckDir = chosen.Keep, (&daemon.ArchiveDrive{Dir: v.Dir}).Check
 	v.keeper = archive.NewPeer(cfg)
+	v.keeper.WholeShow = v.cfg.Relay
 	v.Archive = v.keeper
 	if chosen.Retiring {
 		v.keeper.Retire()

@@ -97,10 +97,8 @@ func (c *originCheck) check(ctx context.Context, s peer.Status) {
 			c.origins = found
 		}
 		line := ownline.Name(c.Link.Key, c.origins) // or this computer has moved
-		c.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) {
-			node.SetLine(line)
-			node.SetOrigins(c.origins)
-		})
+		c.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { node.SetLine(line) })
+		c.Peer.Do(func(bothPictures tree.Node, _ unit.Instant) { bothPictures.SetOrigins(c.shelter.Origins(c.origins)) })
 	}
 }
 

@@ -44,7 +44,7 @@ func (v *viewer) joinFleet() {
 		Key: v.Key.Private(), Broadcast: v.Link.Key, Name: v.cfg.Name, Version: v.Version, Pass: v.cfg.Pass, Send: v.Socket.Write,
 		Duty: func() fleet.Duty {
 			full := v.Peer.Status().Status
-			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting, HasTCP: v.Peer.ListensOnTCP()}
+			duty := fleet.Duty{Full: full, Small: v.Peer.SmallStatus(), Resting: full.State == peer.Resting, HasTCP: v.Peer.ListensOnTCP(), Replay: v.keeper.ReplayLoad()}
 			v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) {
 				duty.Origins, duty.Serves = node.OriginsToWriteTo(now), node.Serves()
 			})

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/app/fleet"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
+	"umbra/internal/app/shelter"
 	"umbra/internal/app/web"
 	"umbra/internal/archive"
 	"umbra/internal/base/unit"
@@ -65,10 +66,12 @@ type viewer struct {
 	settings settings
 	hub      *play.Hub
 	smallHub *play.Hub   // has all of the small picture, for a gateway
-	past     *past.Store // nil with no player
+	past     *past.Store // nil at a keeper
+	fetcher  *fetcher    // nil with no player
 	keeper   *archive.Peer
 	limiter  *limiter
-	sawEnd   bool // an earlier process saw the broadcast end
+	shelter  *shelter.Server // nil except at a relay
+	sawEnd   bool            // an earlier process saw the broadcast end
 }
 
 // Run is the viewer, until ctx ends. It hands its children over before it returns.
@@ -128,22 +131,19 @@ func Run(ctx context.Context, cfg Config) error {
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
 	out.last, out.witness, v.sawEnd = last, v.witness, last.Ended
-	if !cfg.Headless {
-		v.past = past.NewStore(dir.Path)
-		out.past = v.past
-		d.Go(v.past.Run)
-	}
 
+	shelters, closeDoors := v.forwardForOrigins()
+	defer closeDoors()
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
 		Sink: out, SmallSink: smallOutput{out}, WholeSmall: v.gatewaysSmallSink(), LiveFor: out.liveFor,
 		Stream: func(channel io.ReadWriteCloser, from netip.AddrPort) {
-			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
+			v.keeper.ServeTab(channel, from, d.Peer.PaceStream)
 		},
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), AtHome: ownaddr.AtHome, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
+			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), AtHome: ownaddr.AtHome, Shelters: shelters, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload, Device: wire.Devices{Programs: 1}},
 			Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless, Gateway: cfg.Gateway != "",
-			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless,
+			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless, Past: v.keepPast(out),
 		},
 	})
 	if err != nil {
@@ -152,6 +152,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if !cfg.Headless {
 		d.Peer.SaveData(v.settings.read().SaveData)
 		v.logChangesOfPicture()
+	}
+	if v.past != nil {
 		v.giveBackLostSeconds()
 	}
 	if err := v.startLimits(); err != nil {
@@ -222,8 +224,10 @@ func (v *viewer) route(token string) {
 			pages.ServeHTTP(w, r)
 		})
 		httpapi.Control(v.Web, "save-data", v.setSaveData)
+		v.hub.EndUnsure = func() bool { return v.Peer.Status().EndUnsure }
 		v.hub.Register(v.Web.ServeMux)
-		(&past.Server{Store: v.past, Archive: v.keeper.ShowReader()}).Register(v.Web.ServeMux)
+		(&past.Server{Store: v.past, Archive: v.keeper.ShowReader(), Peers: v.fetcher}).Register(v.Web.ServeMux)
+		v.Web.Handle("/archive/replay/", v.replayHandler())
 		v.Web.LimitSendBuffers(play.SendBuffer)
 	}
 	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)

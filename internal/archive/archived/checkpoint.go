@@ -80,7 +80,7 @@ type Checkpoint struct {
 	Unwatched bool
 	// Unfinished has the entries that one of two origins has signed and not yet called archived. Heads may have passed over them.
 	Unfinished Indexes
-	// Note is for later runs of the origin, and nobody else reads it. It follows the array of the other fields.
+	// Note says who still owes the archive something, in a form that only package registrar reads. It follows the array of the other fields.
 	Note []byte `cbor:"-"`
 }
 

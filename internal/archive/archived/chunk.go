@@ -27,16 +27,22 @@ func Head(entry []byte) []byte {
 }
 
 // Open returns the chunk in a keeper's answer, and its place, if the origin signed exactly those bytes under that name.
+// The small picture comes with the full chunk's entry, so it passes only for a second that has been archived.
 func Open(origin identity.Key, name string, answer []byte) (data []byte, at Place, err error) {
 	r := items(answer)
-	if len(r) < 4 {
-		return nil, at, ErrOtherBytes
-	}
-	at, hash, err := openEntry(origin, r.take(uint64(binary.BigEndian.Uint32(r.take(4)))))
+	at, hash, err := openEntry(origin, r.head())
 	if err != nil {
 		return nil, Place{}, err
 	}
-	if sum := sha256.Sum256(r); at.Name() != name || string(hash) != string(sum[:]) {
+	name, picture := PictureOf(name)
+	if at.Name() != name {
+		return nil, Place{}, ErrOtherBytes
+	}
+	if picture == chunk.Small {
+		data, err = OpenSmall(origin, at.Clock(), at.Seq, r)
+		return data, at, err
+	}
+	if sum := sha256.Sum256(r); string(hash) != string(sum[:]) {
 		return nil, Place{}, ErrOtherBytes
 	}
 	return r, at, nil

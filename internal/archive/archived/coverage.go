@@ -36,11 +36,16 @@ type Coverage struct {
 	Current, Closed bool
 	// Unproven says that all of this holds only if one of the two keepers that agree on the list is honest.
 	Unproven bool
+	// Notes are those of the checkpoints that have one.
+	Notes [][]byte
 }
 
 // Cover returns the coverage of a list that was read up to heads.
 func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 	for _, point := range checkpoints {
+		if len(point.Note) > 0 {
+			c.Notes = append(c.Notes, point.Note)
+		}
 		if point.From <= point.To && !point.Heads.Ahead(heads) {
 			c.Spans = append(c.Spans, Span{runName(point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC(), point.Paired})
 		}
@@ -51,7 +56,7 @@ func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 // Within returns what two lists are both complete for.
 func (c Coverage) Within(other Coverage) (both Coverage) {
 	both.ReadAt, both.Current, both.Closed = c.ReadAt, c.Current && other.Current, c.Closed && other.Closed
-	both.Unproven = c.Unproven || other.Unproven
+	both.Unproven, both.Notes = c.Unproven || other.Unproven, c.Notes
 	for _, a := range c.Spans {
 		for _, b := range other.Spans {
 			if a.Run != b.Run {

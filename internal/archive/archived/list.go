@@ -16,7 +16,7 @@ import (
 const maxRows = 1 << 18
 
 // A row's bits.
-const keyframeBit, availableBit, unseenBit, breakBit, doubtBit = 1, 2, 4, 8, 16
+const keyframeBit, availableBit, unseenBit, breakBit, doubtBit, endBit = 1, 2, 4, 8, 16, 32
 
 // rowTail is the size of a row's bits and media.Pictures.
 const rowTail = 1 + 4 + 2 + 1
@@ -48,6 +48,7 @@ type Row struct {
 	Break     bool // it does not continue the chunk before, so the time between them is not played
 	// MaybeOffAir is as in chain.MaybeOffAir.
 	MaybeOffAir bool
+	AfterEnd    bool // the broadcast was ended since the chunk before
 }
 
 // Place implements Placed.
@@ -96,6 +97,9 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 			if rows[i].MaybeOffAir {
 				bits |= doubtBit
 			}
+			if rows[i].AfterEnd {
+				bits |= endBit
+			}
 			if rows[i].Available {
 				bits |= availableBit
 			}
@@ -106,6 +110,18 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 		stretches = append(stretches, s)
 	}
 	return stretches, nil
+}
+
+// MarkAvailable says so of each of its rows.
+func (s Stretch) MarkAvailable() {
+	for packed := s.Rows; ; {
+		_, n := binary.Varint(packed)
+		if n <= 0 || n+rowTail > len(packed) {
+			return
+		}
+		packed[n] |= availableBit
+		packed = packed[n+rowTail:]
+	}
 }
 
 // appendRows checks the stretch's two ends, and appends what lies from one to the other.
@@ -125,7 +141,7 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 		bits := packed[n]
 		at.Keyframe, at.Unseen, at.Print = bits&keyframeBit != 0, bits&unseenBit != 0, binary.BigEndian.Uint32(packed[n+1:])
 		at.Opening, at.Count = binary.BigEndian.Uint16(packed[n+5:]), packed[n+7]
-		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0, bits&doubtBit != 0}), packed[n+rowTail:]
+		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0, bits&doubtBit != 0, bits&endBit != 0}), packed[n+rowTail:]
 		at.Link = last.Link // a run's record only grows
 	}
 	if !at.Follows(last) {
@@ -134,22 +150,30 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 	return rows, nil
 }
 
-// Survey joins several keepers' lists, as a program's search does: a chunk is in the show if any keeper lists it,
-// and the origin's checkpoints say what that is complete for.
+// Survey joins several keepers' lists, as a program's search does: a chunk is in the show if any keeper lists it
+// and no Ruling takes it out, and the origin's checkpoints say what that is complete for.
 type Survey struct {
 	origin      identity.Key
-	rows        map[string][]Row // by keeper
+	keepers     map[string]*listed
 	reached     Heads
+	decided     Heads // how far a catalogue must reach to have the records of every Ruling
 	informed    bool
 	checkpoints Checkpoints
 }
 
-// NewSurvey returns one that has no list yet.
-func NewSurvey(origin identity.Key) *Survey {
-	return &Survey{origin: origin, rows: map[string][]Row{}, reached: Heads{}}
+// listed is the rows of all of a keeper's lists, and the heads and the Ruling.Kept of the furthest.
+type listed struct {
+	rows  []Row
+	heads Heads
+	kept  []byte
 }
 
-// Add takes a keeper's List, unless it has something that the origin did not sign.
+// NewSurvey returns one that has no list yet.
+func NewSurvey(origin identity.Key) *Survey {
+	return &Survey{origin: origin, keepers: map[string]*listed{}, reached: Heads{}, decided: Heads{}}
+}
+
+// Add takes a keeper's List and any Ruling after it, unless they have something that the origin did not sign.
 func (s *Survey) Add(keeper string, list []byte) (err error) {
 	r := items(list)
 	if r.length() != 4 {
@@ -170,10 +194,24 @@ func (s *Survey) Add(keeper string, list []byte) (err error) {
 			return err
 		}
 	}
+	decided, kept, err := r.ruling(s.origin)
+	if err != nil {
+		return err
+	} else if decided.Ahead(heads) {
+		return errMalformed
+	}
+	k := s.keepers[keeper]
+	if k == nil {
+		k = new(listed)
+		s.keepers[keeper] = k
+	}
 	// A keeper that has lost its disk since its last list must not take back chunks that reached still counts.
-	rows = append(rows, s.rows[keeper]...)
+	if !k.heads.Ahead(heads) {
+		k.heads, k.kept, s.decided = heads, kept, s.decided.Furthest(decided)
+	}
+	rows = append(rows, k.rows...)
 	slices.SortStableFunc(rows, byName)
-	s.rows[keeper] = slices.CompactFunc(rows, func(a, b Row) bool { return byName(a, b) == 0 })
+	k.rows = slices.CompactFunc(rows, func(a, b Row) bool { return byName(a, b) == 0 })
 	s.reached, s.informed = s.reached.Furthest(heads), s.informed || informed
 	return nil
 }
@@ -186,8 +224,8 @@ func byName(a, b Row) int {
 // and is a keyframe, available or in doubt if any says so.
 func (s *Survey) Show(read chain.Reader) []Row {
 	var all, joined []Row
-	for _, rows := range s.rows {
-		all = append(all, rows...)
+	for _, k := range s.keepers {
+		all = append(all, k.rows...)
 	}
 	slices.SortStableFunc(all, func(a, b Row) int { return cmp.Or(byName(a, b), cmp.Compare(a.At.Time, b.At.Time)) })
 	for len(all) > 0 {
@@ -198,7 +236,7 @@ func (s *Survey) Show(read chain.Reader) []Row {
 		row, unseen, broke := all[count/2], 0, 0
 		for _, other := range all[:count] {
 			row.At.Keyframe, row.Available = row.At.Keyframe || other.At.Keyframe, row.Available || other.Available
-			row.MaybeOffAir = row.MaybeOffAir || other.MaybeOffAir
+			row.MaybeOffAir, row.AfterEnd = row.MaybeOffAir || other.MaybeOffAir, row.AfterEnd || other.AfterEnd
 			if other.At.Unseen {
 				unseen++
 			}
@@ -208,7 +246,9 @@ func (s *Survey) Show(read chain.Reader) []Row {
 		}
 		slices.SortStableFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) }) // a second kind of sort would add to the page's download
 		row.At.Pictures, row.At.Unseen, row.Break = all[count/2].At.Pictures, 2*unseen > count, 2*broke > count
-		joined, all = append(joined, row), all[count:]
+		if all = all[count:]; s.stands(row.At) {
+			joined = append(joined, row)
+		}
 	}
 	for i, caught := range chain.CaughtUp(joined) {
 		joined[i].At.CaughtUp = caught
@@ -219,8 +259,9 @@ func (s *Survey) Show(read chain.Reader) []Row {
 
 // Coverage says what the show is complete for. The error is the reason, if any, to think that it misses chunks.
 func (s *Survey) Coverage() (Coverage, error) {
-	coverage, err := Evidence{Heads: s.reached, Checkpoints: s.checkpoints.All(), Informed: s.informed}.Judge()
-	if err == nil && len(s.rows) < 2 {
+	reached, lists := s.witnesses()
+	coverage, err := Evidence{Heads: reached, Checkpoints: s.checkpoints.All(), Informed: s.informed}.Judge()
+	if err == nil && lists < 2 {
 		err = ErrOneKeepersWord // a page does not read the signed logs, which would check it
 	}
 	return coverage, err

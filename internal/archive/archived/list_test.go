@@ -73,6 +73,95 @@ func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	}
 }
 
+// record returns a decision that is the last of so many entries in a log.
+func record(signer ed25519.PrivateKey, log uint64, entries uint32) []byte {
+	return catalogue.Sign(signer, catalogue.Position{Run: log, Index: entries - 1}, catalogue.Record(catalogue.File{Name: "withdrawn/0"}))
+}
+
+// ruled returns the answer of a keeper whose show has the given chunks, and which lists some of them.
+func ruled(heads archived.Heads, show, some []archived.Row, records ...[]byte) []byte {
+	list := listOf(originKey, 1, 1, some)
+	if list.Heads = heads; len(records) == 0 {
+		return codec.Encode(list)
+	}
+	var places []archived.Place
+	for _, row := range show {
+		places = append(places, row.At)
+	}
+	return append(codec.Encode(list), codec.Encode(archived.Ruling{Records: records, Kept: archived.Kept(places)})...)
+}
+
+func TestAPagesShowLeavesOutWhatOnlyAnOutdatedKeeperLists(t *testing.T) {
+	const otherLog = 2 * log
+	all, onAir := rowsOf(7, 1, 2, 3, 4, 5), rowsOf(7, 1, 2, 5)
+	end := record(originKey, log, 7) // it says that chunks 3 and 4 are from off air
+	outdated, current := ruled(archived.Heads{log: 6}, all, all), ruled(archived.Heads{log: 7}, onAir, onAir, end)
+	type answer struct {
+		keeper string
+		list   []byte
+	}
+	for name, c := range map[string]struct {
+		answers []answer
+		want    []uint64
+		short   bool
+	}{
+		"one is outdated":        {[]answer{{"a", current}, {"b", current}, {"c", outdated}}, []uint64{1, 2, 5}, false},
+		"only one has heard":     {[]answer{{"a", current}, {"b", outdated}, {"c", outdated}}, []uint64{1, 2, 5}, true},
+		"all hear of it later":   {[]answer{{"a", outdated}, {"b", outdated}, {"a", current}, {"b", current}}, []uint64{1, 2, 5}, false},
+		"one has lost its disk":  {[]answer{{"a", current}, {"a", outdated}, {"b", outdated}}, []uint64{1, 2, 5}, true},
+		"the end takes none out": {[]answer{{"a", ruled(archived.Heads{log: 7}, all, all, end)}, {"b", outdated}}, []uint64{1, 2, 3, 4, 5}, false},
+		"they list another block": {[]answer{
+			{"a", outdated}, {"b", ruled(archived.Heads{log: 7}, onAir, onAir[2:], end)}, {"c", ruled(archived.Heads{log: 7}, onAir, onAir[2:], end)},
+		}, []uint64{1, 2, 5}, false},
+		"those that have heard lack the other origin's chunks": {[]answer{
+			{"a", current}, {"b", current}, {"c", ruled(archived.Heads{log: 6, otherLog: 1}, nil, rowsOf(8, 6))},
+		}, []uint64{1, 2, 5}, false},
+		"each lacks the other's decision": {[]answer{
+			{"a", current}, {"b", ruled(archived.Heads{log: 6, otherLog: 1}, all[1:], all[1:], record(originKey, otherLog, 1))},
+		}, []uint64{2, 5}, true},
+		"a later decision puts them back": {[]answer{
+			{"a", current}, {"b", ruled(archived.Heads{log: 8}, all, all, record(originKey, log, 8))},
+		}, []uint64{1, 2, 3, 4, 5}, false},
+		"one hides more than the decision does": {[]answer{
+			{"a", current}, {"b", ruled(archived.Heads{log: 7}, nil, nil, end)}, {"c", outdated},
+		}, []uint64{1, 2, 5}, false},
+	} {
+		for _, order := range []string{"in order", "in reverse"} {
+			s := surveyOf(t)
+			for _, a := range c.answers {
+				if err := s.Add(a.keeper, a.list); err != nil {
+					t.Fatalf("%s: %v", name, err)
+				}
+			}
+			var got []uint64
+			for _, row := range s.Show(nil) {
+				got = append(got, row.At.Seq)
+			}
+			if _, doubt := s.Coverage(); !slices.Equal(got, c.want) || (doubt != nil) != c.short {
+				t.Errorf("%s, %s: the show has %v, and the doubt %v", name, order, got, doubt)
+			}
+			slices.Reverse(c.answers)
+		}
+	}
+}
+
+func TestARulingKeepsExactlyItsChunks(t *testing.T) {
+	all := slices.Concat(rowsOf(7, 1, 2, 3, 4, 255, 256), rowsOf(8, 257, 258), rowsOf(6, 300))
+	for picked := range 1 << len(all) {
+		var kept []archived.Row
+		for i, row := range all {
+			if picked>>i&1 == 1 {
+				kept = append(kept, row)
+			}
+		}
+		s := surveyOf(t)
+		err := s.Add("a", ruled(archived.Heads{log: 7}, kept, all, record(originKey, log, 7)))
+		if got, want := s.Show(nil), surveyOf(t, listOf(originKey, 1, 1, kept)).Show(nil); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v (%v)", got, want, err)
+		}
+	}
+}
+
 func TestAListOfWhatTheOriginDidNotSignIsRefused(t *testing.T) {
 	changed := func(change func(*archived.List)) []byte {
 		list := listOf(originKey, 3, 3, slices.Concat(rowsOf(7, 1, 2), rowsOf(8, 4)))
@@ -88,8 +177,11 @@ func TestAListOfWhatTheOriginDidNotSignIsRefused(t *testing.T) {
 		"two runs in one stretch": changed(func(l *archived.List) {
 			l.Stretches[0].Last, l.Stretches[0].Rows = l.Stretches[1].Last, append(l.Stretches[0].Rows, 0, 3, 0, 3)
 		}),
-		"half a row": changed(func(l *archived.List) { l.Stretches[1].Rows = l.Stretches[1].Rows[:1] }),
-		"nothing":    nil,
+		"a stranger's decision":           ruled(archived.Heads{log: 7}, nil, rowsOf(7, 1), record(strangerKey, log, 7)),
+		"a decision beyond its own heads": ruled(archived.Heads{log: 6}, nil, rowsOf(7, 1), record(originKey, log, 7)),
+		"a chunk for a decision":          ruled(archived.Heads{log: 7}, nil, rowsOf(7, 1), listOf(originKey, 1, 1, rowsOf(7, 1)).Stretches[0].First),
+		"half a row":                      changed(func(l *archived.List) { l.Stretches[1].Rows = l.Stretches[1].Rows[:1] }),
+		"nothing":                         nil,
 	} {
 		if s := surveyOf(t); s.Add("a", list) == nil || len(s.Show(nil)) > 0 {
 			t.Errorf("%s passed", what)
@@ -145,6 +237,7 @@ func TestAListKeepsWhichOfASendersSecondsEachChunkIs(t *testing.T) {
 
 func FuzzList(f *testing.F) {
 	f.Add(codec.Encode(listOf(originKey, 3, 3, rowsOf(7, 1, 2, 4))))
+	f.Add(ruled(archived.Heads{log: 3}, rowsOf(7, 1, 4), rowsOf(7, 1, 2, 4), record(originKey, log, 3)))
 	f.Fuzz(func(t *testing.T, list []byte) {
 		s := surveyOf(t)
 		s.Add("a", list)

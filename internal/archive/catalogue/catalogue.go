@@ -19,6 +19,7 @@ type Totals struct {
 	Items, Bytes int64
 	Chunks       int64 // the items that are seconds of the stream
 	ChunkBytes   int64
+	SavedBytes   int64 // by packing, which Bytes does not include
 	DiskBytes    int64 // of the catalogue itself
 	Logs         int   // its files
 }
@@ -160,6 +161,7 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 		}
 	}
 	c.totals.Items += int64(len(e.Files))
+	c.totals.SavedBytes += e.SavedBytes()
 	if e.Telescope == Stream {
 		c.totals.Chunks += int64(len(e.Files))
 	}

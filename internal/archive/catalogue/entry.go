@@ -31,8 +31,8 @@ const (
 	positionBytes = 8 + 4
 )
 
-// Entry records files that the origin has seen on three hosts. The files, end
-// to end, are exactly the bytes of the shelves, end to end.
+// Entry records files that the origin has seen on three hosts. The files' parts as
+// they are stored, end to end, are exactly the bytes of the shelves, end to end.
 type Entry struct {
 	_         struct{} `cbor:",toarray"`
 	Telescope string
@@ -44,17 +44,20 @@ type Entry struct {
 	// Follows has, for other runs, the last entry that was known when this one was signed. It is empty if
 	// no earlier version of any of the names was known, and in entries of versions 1 and 2.
 	Follows []Stamp
+	// Saved has, for each Part, by how many bytes packing has shortened it. It is empty if none is packed.
+	Saved []int64
 
 	// These are set when an entry is read.
 	run        RunID
-	formatsAgo uint8 // how many versions of the format have come since
+	formatsAgo uint8 // by how many versions its format is older than 3
 }
 
 // An entry is a CBOR array, whose length gives its version: version 1 has three
 // fields, and each later version has one more. A field that is missing is zero.
+// Version 4 orders the versions of a name as 3 does, so it is written only for packed files.
 const (
-	cborArray, cborNull      = 0x80, 0xf6
-	firstFields, entryFields = 3, 5
+	cborArray, cborNull                   = 0x80, 0xf6
+	firstFields, plainFields, entryFields = 3, 5, 6
 )
 
 // Shelf names a shelf and the keepers that first stored it. With those, a receipt is enough to fetch it.
@@ -102,14 +105,18 @@ func (e *Entry) Validate() error {
 		}
 		balance += s.Size
 	}
-	for _, f := range e.Files {
+	if err := e.validateSaved(); err != nil {
+		return err
+	}
+	for i, f := range e.Files {
 		if err := CheckName(f.Name); err != nil {
 			return err
 		}
-		if f.Size < 0 || f.Size > balance {
+		saved := e.savedOfFile(i)
+		if f.Size < saved || f.Size-saved > balance {
 			return fmt.Errorf("%q does not fit its shelves", f.Name)
 		}
-		balance -= f.Size
+		balance -= f.Size - saved
 	}
 	if balance != 0 {
 		return errors.New("the files do not fill their shelves")
@@ -129,7 +136,11 @@ type Signed []byte
 // Sign is for the origin, which must never sign two entries for one position.
 func Sign(origin ed25519.PrivateKey, at Position, e *Entry) Signed {
 	body := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, at.Run), at.Index)
-	return sign.Entry.Sign(origin, identity.KeyOf(origin), append(body, codec.Encode(e)...))
+	fields := codec.Encode(e)
+	if len(e.Saved) == 0 {
+		fields[0], fields = cborArray+plainFields, fields[:len(fields)-1] // an empty list takes one byte
+	}
+	return sign.Entry.Sign(origin, identity.KeyOf(origin), append(body, fields...))
 }
 
 // Position is unverified, and zero for bytes that are too short to be an entry.
@@ -160,7 +171,7 @@ func (s Signed) decode() (*Entry, error) {
 	body := s[positionBytes : len(s)-sign.Size]
 	e := &Entry{run: archived.RunOf(s.Position().Run)}
 	if len(body) > 0 && body[0] >= cborArray+firstFields && body[0] < cborArray+entryFields {
-		e.formatsAgo = cborArray + entryFields - body[0]
+		e.formatsAgo = cborArray + plainFields - body[0]
 		body = withFields(body, entryFields)
 	}
 	return e, codec.Decode(body, e)

@@ -47,6 +47,7 @@ type Item struct {
 	*File
 	Entry  *Entry
 	Offset int64 // in the entry's shelves, end to end
+	Saved  int64 // by packing
 	// OrderUnknown, which Order sets, marks each of several versions of a name that may be the newest.
 	OrderUnknown bool
 	Standing     Standing // set by MarkVersions
@@ -71,8 +72,8 @@ func (e *Entry) Items() []Item {
 	items := make([]Item, len(e.Files))
 	var offset int64
 	for i := range e.Files {
-		items[i] = Item{File: &e.Files[i], Entry: e, Offset: offset}
-		offset += e.Files[i].Size
+		items[i] = Item{File: &e.Files[i], Entry: e, Offset: offset, Saved: e.savedOfFile(i)}
+		offset += items[i].Stored()
 	}
 	return items
 }

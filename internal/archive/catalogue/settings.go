@@ -94,6 +94,15 @@ func (r *Records) AirDecisions() decision.Set {
 	return decisionsIn(settings)
 }
 
+// RulesOnShow reports whether a decision can take chunks out of the show, or put them back.
+func RulesOnShow(f File) bool {
+	key, _, isSetting := archived.SettingIn(f.Name)
+	if isSetting {
+		return strings.HasPrefix(key, finalPrefix) || decision.Key(key).SaysWhatWasOnAir()
+	}
+	return strings.HasPrefix(f.Name, withdrawnPrefix) || strings.HasPrefix(f.Name, restoredPrefix)
+}
+
 // ClockSettings is that of decision.Set.
 func (r *Records) ClockSettings() map[uint64]time.Duration {
 	return decisionsIn(r.Settings()).ClockSettings()

@@ -37,7 +37,7 @@ func (a Availability) Of(item catalogue.Item) (available, known bool) {
 func ShelvesOf(item catalogue.Item) (shelves []catalogue.Shelf) {
 	var start int64
 	for _, s := range item.Entry.Shelves {
-		if max(start, item.Offset) < min(start+s.Size, item.Offset+item.Size) {
+		if max(start, item.Offset) < min(start+s.Size, item.Offset+item.Stored()) {
 			shelves = append(shelves, s)
 		}
 		start += s.Size

@@ -27,7 +27,7 @@ func (r *Remote) ConfirmPatience() time.Duration {
 }
 
 // HeardOrigins reports whether a search has read an origin to its end since OriginMayConfirm.
-// One of two origins must also have answered, and not with rpc.ConfirmReply.OtherSilent.
+// One that confirms no list must also have said that it is not rpc.ConfirmReply.Uninformed.
 func (r *Remote) HeardOrigins() bool { return r.heardOrigins.Load() }
 
 // readOrigin reads the origin to its end, and has it confirm the list if it can.
@@ -37,12 +37,15 @@ func (s *search) readOrigin(ctx context.Context, origin rpc.Contact) {
 		return
 	}
 	s.lastOrigin.Store(&origin)
-	if s.current != nil || !slices.ContainsFunc(s.checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Paired }) {
+	if s.current != nil {
 		s.heardOrigins.Store(true)
 		return
 	}
+	if !s.needsCurrent.Load() && !slices.ContainsFunc(s.checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Paired }) {
+		return // a single origin has said in its pages whether they are current
+	}
 	reply, err := rpc.Confirm.Call(ctx, s.Endpoint, origin, s.ConfirmPatience())
-	s.heardOrigins.Store(err == nil && !reply.OtherSilent)
+	s.heardOrigins.Store(err == nil && !reply.Uninformed)
 	if err != nil || !reply.Current {
 		return
 	}

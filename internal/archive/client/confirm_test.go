@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
@@ -16,7 +17,13 @@ func TestAnOriginThatOnlyGreetsStandsBehindNoList(t *testing.T) {
 			return rpc.SearchReply{}, rpc.ErrRefused
 		})
 	}
-	for heard, origin := range map[bool]func(*membership.Node){true: nil, false: failsSearches} {
+	says := func(reply rpc.ConfirmReply) func(*membership.Node) {
+		return func(n *membership.Node) {
+			rpc.Confirm.Handle(n.Mux, func(context.Context, rpc.Contact, time.Duration) (rpc.ConfirmReply, error) { return reply, nil })
+		}
+	}
+	for i, origin := range []func(*membership.Node){says(rpc.ConfirmReply{}), says(rpc.ConfirmReply{Uninformed: true}), failsSearches} {
+		heard := i == 0
 		synctest.Test(t, func(t *testing.T) {
 			l := newLibrarians(t)
 			l.signed = l.signed[:3]

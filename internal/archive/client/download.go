@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/pack"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
@@ -192,7 +193,7 @@ func (d *Download) fetchTargets(ctx context.Context, targets []target) (lost []t
 	case len(targets[0].Entry.Files) == 1:
 		done(targets[0], d.fetchLarge(ctx, targets[0]))
 	default:
-		d.fetchPacked(ctx, targets, done)
+		d.fetchSmall(ctx, targets, done)
 	}
 	return lost
 }
@@ -388,12 +389,12 @@ func (d *Download) checkOtherCases(ctx context.Context, t target) error {
 	return err
 }
 
-// fetchPacked fetches small files that share one shelf.
-func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(target, error)) {
+// fetchSmall fetches small files that share one shelf.
+func (d *Download) fetchSmall(ctx context.Context, targets []target, done func(target, error)) {
 	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(a.Offset, b.Offset) })
 	var pieces []int
 	for _, t := range targets {
-		pieces = piecesOf(pieces, t.Offset, t.Offset+t.Size)
+		pieces = piecesOf(pieces, t.Offset, t.Offset+t.Stored())
 	}
 	s := targets[0].Entry.Shelves[0]
 	weight := int64(min(store.Pieces(s.Size), maxPieces))
@@ -403,9 +404,9 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(
 	defer d.pieces.Release(weight)
 	data, have := make([]byte, s.Size), map[int]bool{}
 	finish := func(t target, failure error) {
-		content := data[t.Offset:][:t.Size]
-		if sha256.Sum256(content) != t.Hash {
-			done(t, cmp.Or(failure, errMisdescribed))
+		content, err := pack.Unpack(data[t.Offset:][:t.Stored()], t.Size)
+		if err != nil || sha256.Sum256(content) != t.Hash {
+			done(t, cmp.Or(failure, err, errMisdescribed))
 			return
 		}
 		d.Bytes.Add(t.Size)
@@ -418,7 +419,7 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(
 		defer mu.Unlock()
 		have[piece] = true
 		targets = slices.DeleteFunc(targets, func(t target) bool {
-			if slices.ContainsFunc(piecesOf(nil, t.Offset, t.Offset+t.Size), func(needed int) bool { return !have[needed] }) {
+			if slices.ContainsFunc(piecesOf(nil, t.Offset, t.Offset+t.Stored()), func(needed int) bool { return !have[needed] }) {
 				return false
 			}
 			whole = append(whole, t)
@@ -450,16 +451,25 @@ func (d *Download) fetchLarge(ctx context.Context, t target) error {
 		sum := sha256.New()
 		previous := make(chan struct{})
 		close(previous)
-		var offset int64
 		var writing sync.Mutex // the kernel lets one write at a time, and the others spin
-		for _, s := range t.Entry.Shelves {
-			weight := int64(min(store.Pieces(s.Size), maxInFlight))
+		write := func(data []byte, at int64) error {
+			writing.Lock()
+			defer writing.Unlock()
+			n, err := f.WriteAt(data, at)
+			d.Bytes.Add(int64(n))
+			return err
+		}
+		for _, part := range t.Parts() {
+			weight := int64(min(store.Pieces(part.Stored), maxInFlight))
 			if err = task.Acquire(ctx, d.pieces, weight); err != nil {
 				break
 			}
-			start, before, hashed := offset, previous, make(chan struct{})
+			before, hashed, fill := previous, make(chan struct{}), d.fillPlain
+			if part.Packed() {
+				fill = d.fillPacked
+			}
 			group.Try(func() error {
-				err := d.fillShelf(ctx, f, &writing, s, start, info.Size())
+				err := fill(ctx, f, write, part, info.Size())
 				d.pieces.Release(weight)
 				if err != nil {
 					return err
@@ -468,10 +478,10 @@ func (d *Download) fetchLarge(ctx context.Context, t target) error {
 					return ctx.Err()
 				}
 				defer close(hashed)
-				_, err = io.CopyBuffer(sum, io.NewSectionReader(f, start, s.Size), make([]byte, min(s.Size+1, store.PieceBytes)))
+				_, err = io.CopyBuffer(sum, io.NewSectionReader(f, part.At, part.Size), make([]byte, min(part.Size+1, store.PieceBytes)))
 				return err
 			})
-			offset, previous = offset+s.Size, hashed
+			previous = hashed
 		}
 		if err := cmp.Or(group.Wait(), err); err != nil {
 			return err
@@ -483,8 +493,9 @@ func (d *Download) fetchLarge(ctx context.Context, t target) error {
 	})
 }
 
-// fillShelf makes f hold a shelf at start. The file's first old bytes are from an earlier run.
-func (d *Download) fillShelf(ctx context.Context, f *os.File, writing *sync.Mutex, s catalogue.Shelf, start, old int64) error {
+// fillPlain makes f hold a part that has a shelf to itself. The file's first old bytes are from an earlier run.
+func (d *Download) fillPlain(ctx context.Context, f *os.File, write func([]byte, int64) error, part catalogue.Part, old int64) error {
+	s, start := part.Shelf, part.At
 	if s.Size == 0 {
 		return nil
 	}
@@ -507,10 +518,6 @@ func (d *Download) fillShelf(ctx context.Context, f *os.File, writing *sync.Mute
 		})
 	}
 	return source.Pieces(ctx, pieces, func(piece int, data []byte) error {
-		writing.Lock()
-		defer writing.Unlock()
-		n, err := f.WriteAt(data, start+int64(piece)*store.PieceBytes)
-		d.Bytes.Add(int64(n))
-		return err
+		return write(data, start+int64(piece)*store.PieceBytes)
 	})
 }

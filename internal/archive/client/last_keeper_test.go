@@ -181,3 +181,46 @@ func TestTwoKeepersTogetherCannotLeaveAFileOffAPageOfALargeArchive(t *testing.T)
 		knownbug.Open(t, "Two dishonest keepers on different hosts can together leave a file or a withdrawal off a list that says that it rests on their word.", seen)
 	})
 }
+
+func TestTwoKeepersTogetherCannotShortenALargeArchivesPageForAMirror(t *testing.T) {
+	for _, truth := range []string{"nobody", "their own logs", "the origin"} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLibrarians(t)
+			l.addPageLiars(maxOwnPageFiles+1, l.hides(map[bool]int{true: -1, false: 200}[truth == "their own logs"], true))
+			if truth == "the origin" {
+				l.open(l.origin, l.key, archiveFiles, nil)
+			}
+			reader := l.reader()
+			reader.OwnPages, reader.Timeout = true, 10*time.Second
+			reader.ProveViews(t.Context())
+			v, err := reader.View(t.Context())
+			l.must(err)
+			items, _, err := v.Page(t.Context(), catalogue.Query{Filter: catalogue.Filter{Name: "120?"}, Limit: 50})
+			if refused := v.MayBeShort || v.Coverage.Unproven || err != nil; truth == "nobody" && !refused || truth != "nobody" && (len(items) != 10 || v.Coverage.Unproven) {
+				t.Errorf("where %s can tell the truth, the page has %d of 10 files: %v (%v)", truth, len(items), v.Coverage, err)
+			}
+		})
+	}
+}
+
+func TestTwoKeepersTogetherCannotLeaveASecondOutOfAViewersReplay(t *testing.T) {
+	for _, large := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 20
+			l := newLibrarians(t)
+			l.signed = nil
+			for seq := range uint64(seconds) {
+				l.sign(&catalogue.Entry{Telescope: catalogue.Stream, Shelves: []catalogue.Shelf{{}}, Files: []catalogue.File{{Name: catalogue.ChunkName(7, seq), Seq: seq}}})
+			}
+			l.addKeeper(seconds, l.hides(5, true))
+			l.addKeeper(seconds, l.hides(5, true))
+			reader := l.reader()
+			reader.TwoHostsSuffice, reader.OwnPages = true, true
+			reader.large.Store(large)
+			found, err := Select(t.Context(), reader, catalogue.Filter{Telescope: catalogue.Stream}, nil)
+			if warned := errors.Is(err, errUnproven) || large && found.Coverage.Unproven; len(found.Items) != seconds-1 || !warned {
+				t.Errorf("the replay has %d of %d seconds, and says %v (%v)", len(found.Items), seconds, found.Coverage, err)
+			}
+		})
+	}
+}

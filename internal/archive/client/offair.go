@@ -23,7 +23,7 @@ func withoutOffAir(items []catalogue.Item, log decision.Set) (_ []catalogue.Item
 	}
 	chunks, reports := chunksAmong(items), log.ReportsOf(decided)
 	ends := knownEnds{log, decided, reports, stretchesByClock(items, decided), looseEnds(chunks, reports, log), chain.ClocksOf(chunks), stoppedAtEnd(chunks, reports)}
-	var before chain.Place
+	var before, kept chain.Place
 	items = slices.DeleteFunc(items, func(it catalogue.Item) bool {
 		if it.Entry.Telescope != catalogue.Stream {
 			return false
@@ -38,7 +38,14 @@ func withoutOffAir(items []catalogue.Item, log decision.Set) (_ []catalogue.Item
 		case offair.SeemsOffAir:
 			doubts.LeftOut = append(doubts.LeftOut, it)
 		}
-		return verdict >= offair.SeemsOffAir
+		if verdict >= offair.SeemsOffAir {
+			return true
+		}
+		if slices.ContainsFunc(decided, func(off offair.Stretch) bool { return kept.Time < off.From && off.From < at.Time }) {
+			doubts.Reopening = append(doubts.Reopening, it)
+		}
+		kept = at
+		return false
 	})
 	return items, doubts
 }

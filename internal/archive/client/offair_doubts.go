@@ -14,7 +14,11 @@ import (
 
 // Doubts are the chunks of which nobody can know whether they were on air. Their origin had not heard of an end, and their clock was
 // never compared with the one that dated it, or only across a restart. They are sorted by their dates, which is right if the clocks were.
-type Doubts struct{ Kept, LeftOut []catalogue.Item }
+type Doubts struct {
+	Kept, LeftOut []catalogue.Item
+	// Reopening has the first chunk that is kept after each time off air.
+	Reopening []catalogue.Item
+}
 
 // Notes names them.
 func (d Doubts) Notes() []chain.Note {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/pack"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
@@ -37,6 +38,10 @@ type Reader struct {
 	item      catalogue.Item
 	at        int64 // in the item
 
+	part     catalogue.Part // that was last read from
+	tail     *packedTail    // of that part, if it is packed
+	block    []byte         // of that part, unpacked
+	blockAt  int64          // in the item
 	source   *Source
 	repeats  []catalogue.Item // that are still to be tried, once searched
 	searched bool
@@ -59,6 +64,20 @@ func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, locations Locat
 	return &Reader{ctx: ctx, fetcher: f, locations: locations, item: item}
 }
 
+// ReadBack fails unless an entry's own shelves give files of the SHA-256 that it states.
+func (f *Fetcher) ReadBack(ctx context.Context, e *catalogue.Entry) error {
+	items := e.Items()
+	r := f.Open(ctx, items[0], nil)
+	for _, item := range items {
+		r.TurnTo(item)
+		r.searched = true // a repeat would prove nothing of these shelves
+		if _, err := io.Copy(io.Discard, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // TurnTo makes the Reader begin another item. Small files share pieces, so it keeps its last one if that item is on the same shelves.
 func (r *Reader) TurnTo(item catalogue.Item) {
 	task.Lock(r.ctx, &r.mu)
@@ -66,7 +85,7 @@ func (r *Reader) TurnTo(item catalogue.Item) {
 	if !slices.EqualFunc(r.item.Entry.Shelves, item.Entry.Shelves, func(a, b catalogue.Shelf) bool { return a.ID == b.ID }) {
 		r.buffer = nil
 	}
-	r.item, r.at, r.repeats, r.searched = item, 0, nil, false
+	r.item, r.part, r.at, r.repeats, r.searched = item, catalogue.Part{}, 0, nil, false
 }
 
 func (r *Reader) Seek(offset int64, whence int) (int64, error) {
@@ -87,17 +106,14 @@ func (r *Reader) Read(p []byte) (int, error) {
 	}
 	task.Lock(r.ctx, &r.mu)
 	defer r.mu.Unlock()
-	at := r.item.Offset + r.at
-	for ; at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)); at = r.item.Offset + r.at {
-		if err := r.fill(at); err != nil {
-			r.buffer = nil
-			if r.giveBack(); !errors.Is(err, ErrUnavailable) || !r.turnToRepeat() {
-				return 0, err
-			}
+	n, err := r.readPart(p)
+	for ; err != nil; n, err = r.readPart(p) {
+		r.buffer = nil
+		if r.giveBack(); !errors.Is(err, ErrUnavailable) || !r.turnToRepeat() {
+			return 0, err
 		}
 	}
-	n := copy(p[:min(int64(len(p)), r.item.Size-r.at)], r.buffer[at-r.bufferAt:])
-	if r.readTo = at + int64(n); r.at+int64(n) == r.item.Size {
+	if r.at+int64(n) == r.item.Size {
 		r.trim()
 	}
 	if r.at == 0 {
@@ -113,6 +129,66 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// readPart reads from the part in which the Reader is.
+func (r *Reader) readPart(p []byte) (n int, err error) {
+	if r.at < r.part.At || r.at >= r.part.At+r.part.Size {
+		parts := r.item.Parts()
+		r.part, r.tail, r.block = parts[slices.IndexFunc(parts, func(p catalogue.Part) bool { return r.at < p.At+p.Size })], nil, r.block[:0]
+	}
+	at, end := r.at-r.part.At, r.part.StoredAt+r.part.Stored
+	if !r.part.Packed() {
+		return r.readStored(p, r.part.StoredAt+at, end)
+	}
+	if r.tail == nil {
+		tail, err := readTail(r.part, func(buf []byte, at int64) error { return r.readAllStored(buf, at, at+int64(len(buf))) })
+		if err != nil {
+			return 0, err
+		}
+		r.tail = tail
+	}
+	if r.at < r.blockAt || r.at >= r.blockAt+int64(len(r.block)) {
+		if err := r.unpack(r.tail.index.Find(at)); err != nil {
+			return 0, err
+		}
+	}
+	return copy(p, r.block[r.at-r.blockAt:]), nil
+}
+
+func (r *Reader) unpack(b pack.Block) (err error) {
+	buf := blockBuffers.Get().(*[pack.BlockBytes]byte)
+	defer blockBuffers.Put(buf)
+	stored, at := buf[:b.Stored], r.part.StoredAt+b.StoredAt
+	if err := r.readAllStored(r.tail.complete(stored, at), at, r.tail.at); err != nil {
+		return err
+	}
+	r.block, err = b.Unpack(r.block, stored)
+	r.blockAt = r.part.At + b.At
+	return err
+}
+
+// readStored reads from a place in the entry's shelves, and fetches ahead no further than end.
+func (r *Reader) readStored(p []byte, at, end int64) (int, error) {
+	if at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)) {
+		if err := r.fill(at, end); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p[:min(int64(len(p)), end-at)], r.buffer[at-r.bufferAt:])
+	r.readTo = at + int64(n)
+	return n, nil
+}
+
+func (r *Reader) readAllStored(p []byte, at, end int64) error {
+	for len(p) > 0 {
+		n, err := r.readStored(p, at, end)
+		if err != nil {
+			return err
+		}
+		p, at = p[n:], at+int64(n)
+	}
+	return nil
+}
+
 // turnToRepeat makes the Reader use the next other entry that has its item, and reports whether there is one.
 func (r *Reader) turnToRepeat() bool {
 	if !r.searched {
@@ -121,11 +197,11 @@ func (r *Reader) turnToRepeat() bool {
 	if len(r.repeats) == 0 {
 		return false
 	}
-	r.item, r.repeats, r.locations = r.repeats[0], r.repeats[1:], nil
+	r.item, r.part, r.repeats, r.locations = r.repeats[0], catalogue.Part{}, r.repeats[1:], nil
 	return true
 }
 
-func (r *Reader) fill(at int64) error {
+func (r *Reader) fill(at, end int64) error {
 	env := task.Of(r.ctx)
 	switch took := env.Since(r.filled); {
 	case len(r.buffer) == 0 || at != r.bufferAt+int64(len(r.buffer)):
@@ -137,16 +213,12 @@ func (r *Reader) fill(at int64) error {
 	}
 	r.giveBack()
 	r.borrowed = r.fetcher.ahead.borrow(r.ahead - 1)
-	var start int64
-	shelves := r.item.Entry.Shelves
-	for ; at >= start+shelves[0].Size; shelves = shelves[1:] {
-		start += shelves[0].Size
-	}
-	if r.source == nil || r.source.shelf.ID != shelves[0].ID {
-		r.source = r.fetcher.Source(shelves[0], r.locations)
+	shelf, start := r.part.Shelf, r.part.ShelfAt
+	if r.source == nil || r.source.shelf.ID != shelf.ID {
+		r.source = r.fetcher.Source(shelf, r.locations)
 	}
 	from := (at - start) / store.PieceBytes * store.PieceBytes
-	to := min(from+int64(1+r.borrowed)*store.PieceBytes, int64(store.Pieces(r.item.Offset+r.item.Size-start))*store.PieceBytes, shelves[0].Size)
+	to := min(from+int64(1+r.borrowed)*store.PieceBytes, int64(store.Pieces(end-start))*store.PieceBytes, shelf.Size)
 	if cap(r.buffer) < int(to-from) || cap(r.buffer) > (1+r.borrowed)*store.PieceBytes {
 		r.buffer = make([]byte, to-from)
 	}

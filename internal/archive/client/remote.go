@@ -41,7 +41,7 @@ type Remote struct {
 	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
 	Timeout time.Duration
 	// TwoHostsSuffice lets a search with a filter rest on two hosts that agree. It is for a reader that repeats its searches
-	// every few seconds, and must answer at once.
+	// every few seconds, and must answer at once. With OwnPages, the show is checked all the same, since the peer has the logs of the files.
 	TwoHostsSuffice bool
 	// OwnPages has views make their own pages while the archive is small. It is for a reader that keeps running, and so reads each entry once.
 	OwnPages bool
@@ -57,6 +57,8 @@ type Remote struct {
 	lastOrigin    atomic.Pointer[rpc.Contact] // where a search last read the origin
 	needsCurrent  atomic.Bool                 // see ConfirmPatience
 	heardOrigins  atomic.Bool                 // see HeardOrigins
+	proofWanted   atomic.Pointer[time.Time]   // see ProveViews
+	large         atomic.Bool                 // the last view found too many files to copy their logs
 	discovering   sync.Mutex
 	mu            sync.Mutex
 	// contacts are the keepers to ask. Those that answered most recently come first.

@@ -13,7 +13,7 @@ import (
 // newest entry, but the copies of every entry count, so whatever finds too few looks for the others.
 
 // Repeats returns, for each file among the items, the other places at which the archive has its name and bytes.
-// Each differs from the item only in its Entry and Offset. A search that fails finds none.
+// Each differs from the item only in its Entry, Offset and Saved. A search that fails finds none.
 func (f *Fetcher) Repeats(ctx context.Context, items []catalogue.Item) [][]catalogue.Item {
 	repeats, places := make([][]catalogue.Item, len(items)), map[[sha256.Size]byte][]int{}
 	var sums []string
@@ -31,7 +31,7 @@ func (f *Fetcher) Repeats(ctx context.Context, items []catalogue.Item) [][]catal
 		// Another telescope's claim to the same SHA-256 is not believed, since a part of a file cannot be checked against it.
 		for _, i := range places[found.Hash] {
 			if it := items[i]; found.Path() == it.Path() && found.Size == it.Size && !samePlace(it) && !slices.ContainsFunc(repeats[i], samePlace) {
-				it.Entry, it.Offset = found.Entry, found.Offset
+				it.Entry, it.Offset, it.Saved = found.Entry, found.Offset, found.Saved
 				repeats[i] = append(repeats[i], it)
 			}
 		}

@@ -27,6 +27,9 @@ const (
 
 var errUnproven = fmt.Errorf("neither the origin nor the signed logs confirm what the keepers list: %w", ErrMayBeShort)
 
+// ErrTooLongToCheck refuses a reader that needs a proven list.
+var ErrTooLongToCheck = fmt.Errorf("the list rests on two keepers' word, since the origin does not answer and the signed entries could not all be read: %w", ErrMayBeShort)
+
 // narrows reports whether a filter leaves some files out.
 func narrows(f catalogue.Filter) bool {
 	return len(f.Wanted) > 0 || f.Telescope != "" || f.Name != "" || f.From != 0 || f.To != 0
@@ -35,11 +38,12 @@ func narrows(f catalogue.Filter) bool {
 // doubtAgreement takes back what rests only on keepers that agree. If the search has a filter, it then tries to confirm that again.
 func (s *search) doubtAgreement(ctx context.Context) {
 	filtered, agreed := narrows(s.filter), s.progress.agreed
-	if !s.progress.compared || filtered && s.TwoHostsSuffice {
+	replay := s.OwnPages && s.filter.Telescope == catalogue.Stream && !s.filter.NoStream && s.filter.Name == ""
+	if !s.progress.compared || filtered && s.TwoHostsSuffice && !replay {
 		return
 	}
 	holes := s.holes()
-	if filtered && s.Endpoint.Narrow() {
+	if filtered && (s.Endpoint.Narrow() || s.large.Load()) {
 		s.onWord = len(holes) > 0
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
@@ -29,6 +30,18 @@ func (r *Remote) FindOrigin(ctx context.Context) (rpc.Contact, bool) {
 	}
 	r.Network.FoundOrigin(up[0])
 	return up[0], true
+}
+
+// SearchOrigin gives use the matching entries that the origin has, and asks no keeper. It reports false
+// if the origin does not answer promptly, or if there is reason to think that it lacks entries.
+func (r *Remote) SearchOrigin(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) bool {
+	s, err := r.newSearch(filter, use)
+	if err != nil {
+		return false
+	}
+	probe := r.probeOrigin(ctx)
+	task.Take(ctx, probe.done)
+	return probe.up && s.readAll(ctx, probe.origin) == nil && s.incompleteness() == nil
 }
 
 // originProbe finds out, beside a search, whether the origin answers promptly.

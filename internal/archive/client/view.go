@@ -21,6 +21,8 @@ import (
 type View struct {
 	Coverage   catalogue.Coverage
 	MayBeShort bool
+	// TriedProof says that the view was made after ProveViews, so another would be no better.
+	TriedProof bool
 	// Began, if the caller sets it, is when it asked for the view.
 	Began time.Time
 

@@ -24,6 +24,8 @@ const (
 	maxOwnPageFiles = 4000
 	// ownPagesTimeout is how long a view may wait for the entries of a small archive. The next view goes on from there.
 	ownPagesTimeout = 2 * time.Second
+	// Views are proven at any size for provePagesFor after a mirror has asked, and may each take provePagesTimeout for that.
+	provePagesFor, provePagesTimeout = 10 * time.Minute, time.Minute
 )
 
 var (
@@ -43,6 +45,14 @@ func (r *Remote) View(ctx context.Context) (*View, error) {
 		return r.viewWithout(ctx, nil)
 	}
 	return v, err
+}
+
+// ProveViews has the next views rest on the origin or the signed logs, as far as those can be had. It is for a reader that cannot be told of a doubt.
+func (r *Remote) ProveViews(ctx context.Context) { r.proofWanted.Store(new(task.Now(ctx))) }
+
+func (r *Remote) provesViews(ctx context.Context) bool {
+	at := r.proofWanted.Load()
+	return at != nil && task.Since(ctx, *at) < provePagesFor
 }
 
 func (r *Remote) notePageFailure(c rpc.Contact, now time.Time) {
@@ -100,8 +110,16 @@ func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View,
 		return v, v.searchBeyond(ctx, state, asOf, rpc.MaxExtraBytes)
 	}
 	if !fromOrigin {
-		small := r.OwnPages && best.Files <= maxOwnPageFiles
-		if small && r.copyFileLogs(ctx, best.from.Contact) {
+		small, timeout := r.OwnPages && best.Files <= maxOwnPageFiles, ownPagesTimeout
+		if r.provesViews(ctx) {
+			if origin, up := r.originsOffer(ctx, ask, small); up {
+				if v, err := viewOf(&origin.from.Contact, shared(best.Heads, origin.Heads)); err != errFarBehind {
+					return v, err
+				}
+			}
+			small, timeout = true, provePagesTimeout
+		}
+		if r.large.Store(r.OwnPages && !small); small && r.copyFileLogs(ctx, best.from.Contact, timeout) {
 			served := shared(r.Memory().entries(), r.logs.unbroken())
 			if v, err := r.viewOfLogs(ctx, state); err != errFarBehind {
 				// Keepers that lack some of the copy's entries may lack later ones too.
@@ -111,6 +129,7 @@ func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View,
 		}
 		if second, found := r.secondOffer(ctx, offers, ask); found {
 			if v, err := viewOf(&second.from.Contact, shared(best.Heads, second.Heads)); err != errFarBehind {
+				v.TriedProof = timeout == provePagesTimeout
 				if v.Coverage.Unproven = second.from.key != r.Endpoint.Broadcast; !small {
 					r.logs.drop()
 				}
@@ -126,6 +145,20 @@ func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View,
 		v.Coverage, v.MayBeShort, err = catalogue.Coverage{}, true, nil
 	}
 	return v, err
+}
+
+// originsOffer asks the origin, unless the archive is small or the peer has begun to copy its logs.
+func (r *Remote) originsOffer(ctx context.Context, ask func(context.Context, rpc.Contact) (offer, error), small bool) (offer, bool) {
+	if copied := r.logs.size(); small || copied > 0 && copied < maxProofBytes && !r.large.Load() {
+		return offer{}, false
+	}
+	ctx, cancel := task.WithTimeout(ctx, originTimeout)
+	defer cancel()
+	offers, err := race(ctx, r, r.Network.Origins(), 1, 1, ask)
+	if err != nil || offers[0].from.key != r.Endpoint.Broadcast {
+		return offer{}, false
+	}
+	return offers[0], true
 }
 
 // secondOffer finds a peer that can check the pages of the first offer. If none is among the offers, it gives
@@ -148,13 +181,13 @@ func (r *Remote) secondOffer(ctx context.Context, offers []offer, ask func(conte
 }
 
 // copyFileLogs reads from a keeper the entries of files and records that the copy lacks, and reports whether it got to their end in time.
-func (r *Remote) copyFileLogs(ctx context.Context, from rpc.Contact) bool {
-	ctx, cancel := task.WithTimeout(ctx, ownPagesTimeout)
+func (r *Remote) copyFileLogs(ctx context.Context, from rpc.Contact, timeout time.Duration) bool {
+	ctx, cancel := task.WithTimeout(ctx, timeout)
 	defer cancel()
 	for before := -1; r.logs.size() > before; {
 		before = r.logs.size()
 		request := rpc.SearchRequest{From: r.logs.unbroken(), Filter: filesAndRecords, Known: r.Memory().checkpoints.Serials(), Brief: true}
-		reply, err := rpc.Search.CallWhenFree(ctx, r.Endpoint, from, request, ownPagesTimeout)
+		reply, err := rpc.Search.CallWhenFree(ctx, r.Endpoint, from, request, timeout)
 		if err != nil || r.logs.addAll(r.Endpoint.Broadcast, reply.Entries) != nil {
 			return false
 		}

@@ -26,23 +26,45 @@ const (
 	ticksPerSecond, secondsBefore1970 = 10_000_000, 62_135_596_800
 )
 
+func (h *serHeader) isNamed() bool { return slices.Contains(serMagics, string(h.Magic[:])) }
+
+func (h *serHeader) sampleBytes() int {
+	if h.Depth > 8 {
+		return 2
+	}
+	return 1
+}
+
+func (h *serHeader) channels() int {
+	if h.Colour >= serFirstRGB {
+		return 3
+	}
+	return 1
+}
+
+// frameBytes is a float, since a damaged header's sizes can overflow an integer.
+func (h *serHeader) frameBytes() float64 {
+	return float64(h.Width) * float64(h.Height) * float64(h.sampleBytes()*h.channels())
+}
+
+// end is where the frames end.
+func (h *serHeader) end() float64 { return serHeaderBytes + float64(h.Frames)*h.frameBytes() }
+
+// fits reports whether a file has exactly the size that the header gives.
+func (h *serHeader) fits(size int64) bool {
+	end := h.end()
+	return end > serHeaderBytes && h.Depth >= 1 && h.Depth <= 16 && (float64(size) == end || float64(size) == end+8*float64(h.Frames))
+}
+
 func describeSER(file io.ReaderAt, size int64) Info {
 	var h serHeader
 	file.ReadAt(h.Magic[:], 0)
-	named := slices.Contains(serMagics, string(h.Magic[:]))
+	named := h.isNamed()
 	if binary.Read(io.NewSectionReader(file, 0, size), binary.LittleEndian, &h) != nil {
 		return Info{Unfinished: named}
 	}
-	frameBytes := float64(h.Width) * float64(h.Height) // a damaged header's sizes can overflow an integer
-	if h.Depth > 8 {
-		frameBytes *= 2
-	}
-	if h.Colour >= serFirstRGB {
-		frameBytes *= 3
-	}
-	end := serHeaderBytes + float64(h.Frames)*frameBytes
-	fits := end > serHeaderBytes && h.Depth >= 1 && h.Depth <= 16 && (float64(size) == end || float64(size) == end+8*float64(h.Frames))
-	if !named && !fits {
+	frameBytes, end := h.frameBytes(), h.end()
+	if !named && !h.fits(size) {
 		return Info{}
 	}
 	// A capture program writes the count of frames last.

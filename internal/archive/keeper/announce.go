@@ -110,7 +110,7 @@ func (k *Keeper) publish(urgent bool) {
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	me.Proven = s.proof.holdsAt(k.Node, s.addr, s.open)
-	me.Filtered = s.filtered && !me.Proven
+	me.Filtered = (s.filtered || s.proof.shutAt == s.addr) && !me.Proven
 	if k.canStore() && !me.Filtered && k.Freshness.Synced() {
 		_, me.Free = k.store.Usage()
 	}

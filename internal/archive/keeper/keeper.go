@@ -17,6 +17,7 @@ import (
 	"umbra/internal/archive/keeper/deletion"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/replays"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
@@ -39,8 +40,9 @@ const (
 // Config adds a pledge to what every gossiping peer needs.
 type Config struct {
 	membership.Config
-	// Strangers is that of archive.Config.
+	// Strangers and WroteTo are those of archive.Config.
 	Strangers func() []netip.Addr
+	WroteTo   func(netip.Addr) bool
 	Pledge    *Pledge
 	// Drive, if set, tells when FS hangs.
 	Drive *disk.Watch
@@ -138,7 +140,8 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
-	k.self.proof.restore(k.Node, cfg.Strangers)
+	k.self.proof.restore(k.Node, cfg)
+	k.WantsKnock = k.wantsKnock
 	serve(k)
 	k.failWhileHung()
 	return k, nil
@@ -217,6 +220,9 @@ type Status struct {
 	Unreadable    int   `json:"unreadable"` // shelves and logs whose last reading failed
 	Paused        bool  `json:"paused"`     // the month's traffic is used up, so it serves and hands over nothing
 	Unmeasured    bool  `json:"unmeasured"` // its folder has not been read, so what it holds is unknown
+
+	// Replay is filled in by whoever serves browsers.
+	Replay *replays.Status `json:"replay,omitempty"`
 }
 
 // Status is cheap enough to call every second.

@@ -64,6 +64,7 @@ func (k *Keeper) filtered() bool {
 }
 
 // callersFromOutside returns a few peers that reach an address through its router, each at an address of its own.
+// The origins count as one, since any of their servers may make the call for them.
 func (k *Keeper) callersFromOutside(own netip.Addr, first rpc.Contact) (callers []rpc.Contact) {
 	peers := append([]rpc.Contact{first}, k.Network.Origins()...)
 	present, _ := k.View(nil)
@@ -75,7 +76,7 @@ func (k *Keeper) callersFromOutside(own netip.Addr, first rpc.Contact) (callers 
 	}
 	for _, peer := range peers {
 		addr := peer.Addr.Addr()
-		known := slices.ContainsFunc(callers, func(c rpc.Contact) bool { return c.Addr.Addr() == addr })
+		known := slices.ContainsFunc(callers, func(c rpc.Contact) bool { return c.Addr.Addr() == addr || c.Key == peer.Key })
 		if len(callers) <= proberCount && peer.Addr.Port() != 0 && addr.Is4() == own.Is4() && !placement.SameNetwork(addr, own) && !known &&
 			k.Endpoint.HasRoute(peer.Addr) { // a spare port knows no NAT64, and its failure would pass for a firewall's
 			callers = append(callers, peer)

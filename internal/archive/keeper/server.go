@@ -83,6 +83,8 @@ func serve(keeper *Keeper) {
 	rpc.ProveAll.Handle(k.Mux, k.proveAll)
 	rpc.PollHolder.Handle(k.Mux, k.answerPoll)
 	rpc.RefreshRecord.Handle(k.Mux, k.refreshRecord)
+	rpc.ReportShutOut.Handle(k.Mux, k.takeShutOut)
+	rpc.AskProven.Handle(k.Mux, k.answerProven)
 	rpc.Begin.Handle(k.Mux, k.begin)
 	rpc.MakeHalf.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref store.HalfRef) (rpc.None, error) {
 		return none(k.keepHalf(ctx, from, ref))

@@ -69,6 +69,16 @@ type rosterOnDisk struct {
 	Saved    int64 // Unix seconds
 	Holdings Holdings
 	News     []rpc.News
+	// OwnSilences has an origin's Roster.OwnSilence for each keeper, or neverHeard.
+	OwnSilences []ownSilence `cbor:",omitempty"`
+}
+
+const neverHeard = -1
+
+type ownSilence struct {
+	_       struct{} `cbor:",toarray"`
+	Keeper  tag
+	Silence time.Duration
 }
 
 // Save gives the roster as a file.
@@ -77,7 +87,23 @@ func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
 }
 
 func (r *Roster) saveWith(now time.Duration, wall time.Time, held Holdings) []byte {
-	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), held, r.Compare(now, now, nil, math.MaxInt)})
+	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), held, r.Compare(now, now, nil, math.MaxInt), r.ownSilences(now)})
+}
+
+func (r *Roster) ownSilences(now time.Duration) (silences []ownSilence) {
+	if !r.ofOrigin {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.list {
+		own := ownSilence{Keeper: tagOf(m.record.Key), Silence: neverHeard}
+		if m.met != 0 {
+			own.Silence = max(now-m.met, 0)
+		}
+		silences = append(silences, own)
+	}
+	return silences
 }
 
 // Load reads what Save returned. The time since then counts as silence, but no keeper is dropped for it,
@@ -100,7 +126,17 @@ func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
 		r.update(rec.Key, func(m *member) {
 			m.heard = now - off - min(max(n.Silence, 0), maxMemory)
 			m.since -= now - m.heard
+			if len(f.OwnSilences) == 0 { // as an earlier release wrote it
+				m.met = min(m.heard, -1)
+			}
 		})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, own := range f.OwnSilences {
+		if m := r.members[own.Keeper]; m != nil && own.Silence != neverHeard {
+			m.met = min(now-off-min(max(own.Silence, 0), maxMemory), -1)
+		}
 	}
 	return failure
 }

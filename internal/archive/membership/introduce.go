@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,27 +20,29 @@ const greetTimeout = 2500 * time.Millisecond
 // serveIntroductions lets clients reach a keeper whose router admits only the addresses that it has written to.
 func (n *server) serveIntroductions() {
 	passed := unit.NewLimiter(introductionsPerSec, 4*introductionsPerSec)
-	rpc.Introduce.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, keeper netip.AddrPort) (rpc.None, error) {
+	rpc.Introduce.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, keeper rpc.Introduction) (rpc.KnockFirst, error) {
 		if !passed.Allow(n.Env.Now()) {
-			return rpc.None{}, rpc.ErrBusy
+			return false, rpc.ErrBusy
 		}
 		present, _ := n.View(nil)
-		i := slices.IndexFunc(present, func(k *placement.Keeper) bool { return k.Addr == keeper && k.Key != n.Self })
+		i := slices.IndexFunc(present, func(k *placement.Keeper) bool { return k.Addr == keeper.Addr && k.Key != n.Self })
 		if i < 0 {
-			return rpc.None{}, rpc.ErrRefused
+			return false, rpc.ErrRefused
 		}
 		ctx, cancel := task.WithTimeout(ctx, greetTimeout)
 		defer cancel()
-		return rpc.Greet.Call(ctx, n.Endpoint, rpc.To(present[i]), from.Addr)
+		return rpc.Greet.Call(ctx, n.Endpoint, rpc.To(present[i]), rpc.Introduction{Addr: from.Addr, Knocked: keeper.Knocked})
 	})
 	greeted := unit.NewLimiter(introductionsPerSec, 4*introductionsPerSec)
-	rpc.Greet.Handle(n.Mux, func(_ context.Context, from rpc.Contact, client netip.AddrPort) (rpc.None, error) {
+	rpc.Greet.Handle(n.Mux, func(_ context.Context, from rpc.Contact, client rpc.Introduction) (rpc.KnockFirst, error) {
 		switch {
 		case from.Key != n.Endpoint.Broadcast && n.Roster.Record(from.Key) == nil:
-			return rpc.None{}, rpc.ErrRefused
+			return false, rpc.ErrRefused
 		case !greeted.Allow(n.Env.Now()):
-			return rpc.None{}, rpc.ErrBusy
+			return false, rpc.ErrBusy
+		case !client.Knocked && n.WantsKnock != nil && n.WantsKnock(client.Addr.Addr()):
+			return true, nil
 		}
-		return rpc.None{}, n.Endpoint.Punch(client)
+		return false, n.Endpoint.Punch(client.Addr)
 	})
 }

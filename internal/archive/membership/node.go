@@ -91,6 +91,8 @@ type Node struct {
 	// CountShelves, if set before Run, gives how many shelves the node has on its disk.
 	CountShelves func() int
 	savedShelves int
+	// WantsKnock, if set before Run, reports whether a client that asks for an introduction could test this keeper's router.
+	WantsKnock func(client netip.Addr) bool
 
 	clock  clock
 	room   func() int64
@@ -111,8 +113,12 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.Env.ClockOffset = cfg.ClockOffset
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.OfOrigin = n.Self == broadcast
+	if socket, hidden := cfg.Socket.(rpc.Sheltered); hidden {
+		n.Network.HiddenAt = socket.Shelter.Hosts
+	}
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = NewRoster(broadcast, n.Network.Counts)
+	n.Roster.ofOrigin = n.Self == broadcast
 	open := catalogue.OpenPartly
 	if n.Self == broadcast {
 		open = catalogue.Open // the origin must know every revocation that its disk has

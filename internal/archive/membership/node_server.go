@@ -24,7 +24,7 @@ const (
 	originBytesPerSec = 24 << 10
 	originBurstBytes  = 2 << 20
 
-	// A request's time in transit is unknown, so transitTicks is assumed, which is too much and therefore safe.
+	// A request's time in transit is unknown, so transitTicks is assumed. One that takes longer makes a dead keeper seem to have gone later.
 	transitTicks = 0.5
 
 	// maxListed holders are named for one shelf.
@@ -77,6 +77,7 @@ func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.G
 	}
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)
+	n.Roster.NoteCall(now, from.Key)
 	reply := rpc.GossipReply{Checkpoints: n.Checkpoints.Newer(request.Known), Heads: n.Catalogue.Heads(), Observed: from.Addr}
 	budget := originNewsBytes
 	if !n.IsOrigin() {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"math"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -39,6 +40,7 @@ type Roster struct {
 	savedAt   time.Duration // in node time; only Load sets it
 	broadcast identity.Key
 	counts    func(netip.AddrPort) bool
+	ofOrigin  bool // so its file has rosterOnDisk.OwnSilences
 
 	mu      sync.Mutex
 	members map[tag]*member
@@ -66,6 +68,7 @@ type member struct {
 
 	// The rest is what this peer has observed itself. It takes precedence over gossip, and is not passed
 	// on.
+	met             time.Duration // when it last answered a call or asked for gossip, or zero; negative if that was before the start
 	failing         bool
 	firstFail       time.Duration
 	lastFail        time.Duration
@@ -218,7 +221,29 @@ func (r *Roster) Former() (contacts []rpc.Contact) {
 
 // Reached notes that the keeper answered at its address.
 func (r *Roster) Reached(now time.Duration, key identity.Key) {
-	r.update(key, func(m *member) { m.heard, m.failing = now, false })
+	r.update(key, func(m *member) { m.heard, m.met, m.failing = now, now, false })
+}
+
+// NoteCall notes that the keeper has called this peer, or answered a call that began then.
+func (r *Roster) NoteCall(now time.Duration, key identity.Key) {
+	r.update(key, func(m *member) { m.met = max(m.met, now) })
+}
+
+// MetSince reports whether this peer has itself heard a keeper after a node time. Silence cannot show that, since gossip that comes late shortens it.
+func (r *Roster) MetSince(at time.Duration, key identity.Key) (met bool) {
+	r.update(key, func(m *member) { met = m.met > max(at, 0) })
+	return met
+}
+
+// OwnSilence returns for how long this peer has not heard a keeper itself. One that it has never heard may have left at any time, and gets the longest duration.
+func (r *Roster) OwnSilence(now time.Duration, key identity.Key) time.Duration {
+	silence := time.Duration(math.MaxInt64)
+	r.update(key, func(m *member) {
+		if m.met != 0 {
+			silence = now - m.met
+		}
+	})
+	return silence
 }
 
 // Missed notes that the keeper did not answer. The time from the first miss to the last counts as silence

@@ -176,8 +176,8 @@ func (r *Registrar) checkNothingOwed(ctx context.Context, how Closing) (givenUp 
 	r.noteOwnDebt()
 	r.noticeOtherRuns()
 	r.weighForgottenDebts(ctx)
-	other, err := r.confer(ctx)
-	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil)
+	other, answer, err := r.conferAfresh(ctx)
+	debtors := r.debtors(err == nil && r.shareDebts(ctx, other) == nil, answer.Unarchived)
 	var reasons []string
 	flag := "--last-origin"
 	for _, d := range debtors {

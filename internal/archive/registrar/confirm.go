@@ -17,6 +17,9 @@ import (
 // readingsPerTick bounds those readings, however many readers ask. All who wait share the next one.
 const readingsPerTick = 15
 
+// partnersWordTicks is how long two origins that meet may need to check their own disks, and then to answer for each other's.
+const partnersWordTicks = 4
+
 // readings has the node times at which the last reading began, and the last that worked.
 type readings struct {
 	wanted        chan struct{}
@@ -47,12 +50,34 @@ func (r *Registrar) confirm(ctx context.Context, patience time.Duration) bool {
 }
 
 func (r *Registrar) answerConfirm(ctx context.Context, _ rpc.Contact, patience time.Duration) (reply rpc.ConfirmReply, _ error) {
-	reply.Current = r.confirm(ctx, min(patience, rpc.MaxConfirmPatience))
-	reply.OtherSilent = !reply.Current && r.mayLackPartnersWork()
+	giveUp := r.Now() + min(patience, rpc.MaxConfirmPatience)
+	for patience >= rpc.MaxConfirmPatience && r.mayKnowMoreSoon() && r.Now() < giveUp && task.Sleep(ctx, r.Tick/30) {
+	}
+	reply.Current = r.confirm(ctx, giveUp-r.Now())
+	reply.Uninformed = !reply.Current && (r.mayLackPartnersWork() || r.mayLackOwnWork())
 	if reply.Current {
 		reply.Heads = r.Catalogue.Heads()
 	}
 	return reply, nil
+}
+
+// mayKnowMoreSoon reports whether the origin has just started or just met the other, and those who can answer for its disk have yet to.
+func (r *Registrar) mayKnowMoreSoon() bool {
+	r.partner.mu.Lock()
+	met := r.partner.metAt
+	r.partner.mu.Unlock()
+	justMet := r.partnerAnswers() && r.Now() < met+partnersWordTicks*r.Tick
+	return r.awaitsKeepers() && r.Now() < recoveryTicks*r.Tick || justMet && r.mayLackOwnWork()
+}
+
+// awaitsKeepers reports whether too few of them have answered since a start or a pause.
+func (r *Registrar) awaitsKeepers() bool { return !r.HeardKnownPeers() || r.pendingPause() != nil }
+
+// mayLackOwnWork reports whether the origin may be a snapshot, and has not heard those who would have what it archived later.
+// A break that its keepers have answered for is no such reason, or each restart would need the operator (journal/readers-prove-or-doubt.md).
+func (r *Registrar) mayLackOwnWork() bool {
+	nobodyToAsk := r.grantsHeld.Load() || !r.Informed() && !r.KnewPeers() && !r.missedNothing() // the second becomes the first in a few ticks
+	return r.awaitsKeepers() || !r.heardWitnessLately() || nobodyToAsk || r.lacksRemembered()
 }
 
 // mayLackPartnersWork reports whether neither the other origin has been heard since the start, nor enough keepers to hold an item of its own.

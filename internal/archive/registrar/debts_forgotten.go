@@ -17,29 +17,25 @@ const lostFolder = 1
 
 var errWordNotSaved = errors.New("the origin has taken your word, but its disk takes no writes, so give it again after a restart")
 
-// forgottenBy returns the debt for a run that began on such a disk. Both origins name it by that run, so they have the same one.
-func forgottenBy(run catalogue.RunID) rpc.Debt {
+// noteForgotten alone makes such a debt, for a run that began on such a disk. Both origins name it by that run, so they have the same one.
+// It is called when the disk is first seen to be old: at the start, at the end of a recovery, by a later run's checkpoint, or in the other origin's report.
+func (r *Registrar) noteForgotten(run catalogue.RunID, owed bool) {
 	word := unknownDebtor
-	word.Run, word.Folder = uint64(run), lostFolder
-	return word
-}
-
-func (r *Registrar) awaitForgotten(run catalogue.RunID) {
-	r.debts.merge(never, []rpc.Debt{forgottenBy(run)})
+	if word.Run, word.Folder = uint64(run), lostFolder; !owed {
+		word.State = rpc.Settled
+	}
+	r.debts.merge(never, []rpc.Debt{word})
 }
 
 // noteForgottenAtStart leaves a backup's empty disk to the other origin, which knows whether it is its first. If that is silent, endRecovery stands in.
 func (r *Registrar) noteForgottenAtStart() {
-	word, newBackup := forgottenBy(r.checkpointer.runID()), r.Standby && hasMark(r.FS, beganEmptyFile)
-	switch {
-	case r.lostDisk && !newBackup || r.lacksRemembered():
-	case r.lostDisk && r.backlog.everHeard(): // the other has judged this disk already, and would take this run for another loss
-		word.State = rpc.Settled
-	default:
-		return
+	newBackup := r.Standby && hasMark(r.FS, beganEmptyFile)
+	owed := r.lostDisk && !newBackup || r.lacksRemembered()
+	judged := r.lostDisk && r.backlog.everHeard() // by the other origin, which would take this run for another loss
+	if owed || judged {
+		r.noteForgotten(r.checkpointer.runID(), owed)
+		r.debts.save(r.FS)
 	}
-	r.debts.merge(never, []rpc.Debt{word})
-	r.debts.save(r.FS)
 }
 
 func isForgotten(d rpc.Debt) bool { return sameSource(d, unknownDebtor) && d.Folder == lostFolder }
@@ -86,13 +82,11 @@ func (r *Registrar) weighForgottenDebts(ctx context.Context) (weighed bool) {
 	since := r.lastCheckpointBefore(r.Env.Wall())
 	other, _, inTouch := r.other()
 	present, _ := r.View(nil)
-	word := forgottenBy(r.checkpointer.runID())
-	if word.Run |= unwatchedRun; inTouch && r.hasGossipedSince(ctx, other, since) || len(r.stayedSince(ctx, present, since)) > 0 {
-		word.State = rpc.Settled
-		defer r.lossWatched.Store(true)
-	} else if ctx.Err() != nil {
+	watched := inTouch && r.hasGossipedSince(ctx, other, since) || len(r.stayedSince(ctx, present, since)) > 0
+	if !watched && ctx.Err() != nil {
 		return false
 	}
-	r.debts.merge(never, []rpc.Debt{word})
+	r.noteForgotten(r.checkpointer.runID()|unwatchedRun, !watched)
+	r.lossWatched.CompareAndSwap(false, watched)
 	return true
 }

@@ -33,6 +33,18 @@ func (r *Registrar) recallDebts() (noted []rpc.Debt) {
 	return noted
 }
 
+// OriginsOwe reports whether, by the notes of all runs' checkpoints, an origin's data folder has files that may be part of the show.
+func OriginsOwe(notes [][]byte) bool {
+	var all debts
+	for _, note := range notes {
+		var words []rpc.Debt
+		if codec.Decode(note, &words) == nil {
+			all.merge(never, words)
+		}
+	}
+	return slices.ContainsFunc(all.list, func(d debt) bool { return d.Telescope == ownDebtor && d.Left > 0 && isOpen(d.Debt) })
+}
+
 // noteDebts returns catalogue.Checkpoint.Note.
 func (r *Registrar) noteDebts() []byte {
 	if words := r.debts.toNote(r.recallDebts()); len(words) > 0 {

@@ -31,6 +31,7 @@ type Leftovers struct {
 type ownWords struct {
 	mu     sync.Mutex
 	serial int64
+	owes   bool // by the last word
 }
 
 // noteOwnDebt gives this origin's word, which answers for its earlier runs on the same folder too.
@@ -51,6 +52,10 @@ func (r *Registrar) noteOwnDebt() {
 		r.ownWords.serial++
 		word.Serial = r.ownWords.serial
 		r.HearSender(word)
+		if owes := word.Left > 0; owes != r.ownWords.owes {
+			r.ownWords.owes = owes
+			r.checkpointer.sign() // export goes by its note
+		}
 	}
 }
 

@@ -112,6 +112,9 @@ func (r *Registrar) makeSure(ctx context.Context, s spread) error {
 // callEnough calls the keepers other than those that are done, until toldEnough holds or cannot. It returns those that are left.
 func (r *Registrar) callEnough(ctx context.Context, done []*placement.Keeper, call func(context.Context, *placement.Keeper) bool) (left []*placement.Keeper, enough bool) {
 	now, rest := r.Now(), otherThan(r.lastHeard(), done)
+	for _, k := range rest { // gossip that comes late makes a dead keeper seem to have stayed longer
+		k.Silence = max(k.Silence, r.Roster.OwnSilence(now, k.Key))
+	}
 	slices.Reverse(rest) // the most silent go first, so that a failure costs few calls
 	sure := func(told []*placement.Keeper) bool {
 		knownFor := func(k *placement.Keeper) time.Duration { return r.Roster.Age(now, k.Key) - r.Tick } // others hear of a newcomer by gossip

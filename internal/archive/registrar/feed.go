@@ -27,6 +27,8 @@ const (
 
 // Feed carries chunks from the live stream to the registrar. It exists before the disk has been read.
 type Feed struct {
+	// Bridged, if it is set, returns a full chunk that a gateway may fetch, or nil.
+	Bridged  func(seq uint64) *chunk.Chunk
 	stations *[]string // as NoteStations found them
 
 	// The two notes must be set before Open, and so must Uptime, which is the computer's.

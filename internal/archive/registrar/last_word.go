@@ -72,6 +72,19 @@ func (r *Registrar) AwaitEarlierKeeper(ctx context.Context, before time.Time) bo
 	return false
 }
 
+// AwaitKeeperOlderThan returns once the origin has read a keeper that had been one for that long when it was called. It reports false if ctx ends first.
+func (r *Registrar) AwaitKeeperOlderThan(ctx context.Context, age time.Duration) bool {
+	since := r.Now() - age
+	reads := func(ctx context.Context, k *placement.Keeper) bool { return r.Gossip.Exchange(ctx, rpc.To(k)) == nil }
+	for ok := true; ok; ok = task.Sleep(ctx, r.Tick/3) {
+		earlier := r.keepersAt(r.lastHeard(), since)
+		if len(r.callUntil(ctx, earlier[:min(len(earlier), exchangesAtOnce)], reads, func(read, _ []*placement.Keeper) bool { return len(read) > 0 })) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // lastCheckpointBefore returns the node time of the last checkpoint of the runs that began before a time, other than this one.
 func (r *Registrar) lastCheckpointBefore(t time.Time) time.Duration {
 	var last int64

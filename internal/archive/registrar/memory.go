@@ -80,7 +80,7 @@ func (r *Registrar) resetMemory(to remembered, vouched int64) {
 // In the same way, the note answers for the runs on this computer that a lost disk has forgotten.
 func (r *Registrar) noticeOtherRuns() {
 	if r.forgetWholeAfterOtherRun() {
-		r.awaitForgotten(r.checkpointer.runID())
+		r.noteForgotten(r.checkpointer.runID(), true)
 		r.checkpointer.sign()
 	}
 }

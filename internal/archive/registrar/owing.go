@@ -46,7 +46,7 @@ func (d Debtor) String() string {
 	switch {
 	case d.Kind == LeftoversKind:
 		who, what = "an origin", fmt.Sprintf("%d of the files in not-archived/ and archive/maybe-on-air/ in its data folder "+
-			"(it archives sound that is sure to be from on air; play the rest, add what belongs to the show with 'umbra archive add', and take them out of those folders)", d.Left)
+			"(it archives sound that is sure to be from on air; move the rest out of the data folder, play them, and add what belongs to the show with 'umbra archive add')", d.Left)
 	case d.Kind == OriginKind:
 		who = "the other origin"
 	case d.Kind == StationKind && d.Telescope == "":
@@ -168,7 +168,8 @@ func (r *Registrar) mayOwe(d debt) bool {
 }
 
 // debtors lists those who may still owe something. otherAnswers says whether the other origin, if there is one, is being heard.
-func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
+// fresh is what it has just answered, if it was asked, since an older report may have come after that.
+func (r *Registrar) debtors(otherAnswers bool, fresh rpc.Unarchived) (list []Debtor) {
 	var forgotten Debtor
 	for _, d := range r.debts.all() {
 		switch {
@@ -186,7 +187,8 @@ func (r *Registrar) debtors(otherAnswers bool) (list []Debtor) {
 	if forgotten.Kind != "" {
 		list = append(list, forgotten)
 	}
-	if waiting, _, _ := r.backlog.counts(); waiting > 0 || !otherAnswers && r.checkpointer.isPaired() {
+	waiting, _, _ := r.backlog.counts()
+	if waiting = max(waiting, countWaiting(fresh)); waiting > 0 || !otherAnswers && r.checkpointer.isPaired() {
 		list = append(list, Debtor{Kind: OriginKind, Left: waiting, Silent: !otherAnswers})
 	}
 	return list

@@ -75,7 +75,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 		r.stream.feed.CountUnknown(Unknown{Other: 1})
 	}
 	if r.backlog.take(report) {
-		r.awaitForgotten(report.Run)
+		r.noteForgotten(report.Run, true)
 	}
 	r.stream.feed.CountUnknown(Unknown{Own: report.OthersUnknown, Other: report.LossesUnknown})
 	r.unconfirmed.follow(report.Run)
@@ -168,6 +168,12 @@ func (r *Registrar) servePartner() {
 // confer swaps reports with the other origin, and returns where it answered. The one that acts waits to be found, unless it
 // is the backup, whose link always names the other. So an origin with no backup makes no call.
 func (r *Registrar) confer(ctx context.Context) (rpc.Contact, error) {
+	at, _, err := r.conferAfresh(ctx)
+	return at, err
+}
+
+// conferAfresh also returns the answer. Reports can overtake each other, so only that one is known to be no older than the call.
+func (r *Registrar) conferAfresh(ctx context.Context) (rpc.Contact, rpc.Report, error) {
 	last, _, inTouch := r.other()
 	var tries []rpc.Contact
 	if !inTouch && (r.Standby || r.Mux.Standby.Load()) {
@@ -178,20 +184,22 @@ func (r *Registrar) confer(ctx context.Context) (rpc.Contact, error) {
 	}
 	ctx, stop := task.WithTimeout(ctx, partnerTimeout)
 	defer stop()
-	answered, calls := make([]bool, len(tries)), task.NewGroup(ctx)
+	answers, calls := make([]*rpc.Report, len(tries)), task.NewGroup(ctx)
 	for i, to := range tries {
 		calls.Go(func() {
 			if report, err := rpc.Confer.Call(ctx, r.Endpoint, to, r.report()); err == nil && r.hear(to, report) {
-				answered[i] = true
+				answers[i] = &report
 				stop()
 			}
 		})
 	}
 	calls.Wait()
-	if i := slices.Index(answered, true); i >= 0 {
-		return tries[i], nil
+	for i, answer := range answers {
+		if answer != nil {
+			return tries[i], *answer, nil
+		}
 	}
-	return rpc.Contact{}, errNoPartner
+	return rpc.Contact{}, rpc.Report{}, errNoPartner
 }
 
 // keepInTouch swaps reports for as long as the origin runs.

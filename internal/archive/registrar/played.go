@@ -46,6 +46,7 @@ func (s *stream) countPlayed(tick int) {
 	first, last := known+1, h.Seq
 	if known == 0 {
 		first = h.Seq // nothing says where that run began
+		s.uncounted.want(h.Run, shown.First, first)
 	}
 	if h.Marks&chunk.Last == 0 {
 		last-- // nobody need have had the whole of it

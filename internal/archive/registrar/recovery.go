@@ -132,7 +132,7 @@ func (r *Registrar) concludeRecovery() {
 // endRecovery leaves the mark unless the history is on the disk. Then the next start only reads the keepers again.
 func (r *Registrar) endRecovery() {
 	if r.recovering.Load() && r.mayHaveForgottenDebts() {
-		r.awaitForgotten(r.checkpointer.runID())
+		r.noteForgotten(r.checkpointer.runID(), true)
 		r.debts.save(r.FS)
 	}
 	if r.recovering.Swap(false) && r.stream.spool.fs.Flush() {

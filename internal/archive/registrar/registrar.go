@@ -296,7 +296,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry, place int6
 		}
 		var archived bool
 		if holders, archived = r.conclude(ctx, signed, e, r.replicateEntry(ctx, holders, signed)); archived {
-			reply.Entry, reply.Withdrawn = signed, r.Catalogue.Withdrawn(e)
+			reply.Entry, reply.Withdrawn, reply.NeedsTrusted = signed, r.Catalogue.Withdrawn(e), r.NeedsTrusted()
 		}
 	}
 	for _, keepers := range holders {

@@ -15,7 +15,7 @@ import (
 )
 
 // Gossip takes over half a minute to show that a keeper has gone. So that the operator's figures are
-// true within seconds, the origin also calls some keepers every second. Nothing but those figures uses the result.
+// true within seconds, the origin also calls some keepers every second. Its answers also count as having heard a keeper oneself.
 
 const (
 	// maxCalled keepers are called each second, in turn. A call costs about 200 bytes.
@@ -71,6 +71,7 @@ func (r *Registrar) callRoll(ctx context.Context) {
 				_, err := rpc.Held.Call(ctx, r.ackEndpoint, to, nil)
 				if err == nil {
 					r.witnesses.hear(to.Key, began)
+					r.Roster.NoteCall(began, to.Key)
 				}
 				r.rollCall.ended(to, err == nil || errors.Is(err, rpc.ErrBusy))
 			})

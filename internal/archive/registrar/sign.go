@@ -37,7 +37,7 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 		e.Shelves[i].Holders = asHolders(holders[i])
 	}
 	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && (e.Added == 0 || old.Stamp().Run == r.checkpointer.runID()) &&
-		old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, namesHolders) {
+		old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.Equal(old.Saved, e.Saved) && slices.EqualFunc(old.Shelves, e.Shelves, namesHolders) {
 		return signed, nil
 	}
 	// A position must never be signed twice. So each start begins a log under a

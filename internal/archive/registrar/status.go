@@ -78,7 +78,7 @@ func (r *Registrar) Status() Status {
 	_, report, inTouch := r.other()
 	s.ChunksSetAside = r.stream.feed.offAir.setAside.Load() + report.Besides.SetAside
 	if !s.Closed {
-		s.Owing = r.debtors(inTouch)
+		s.Owing = r.debtors(inTouch, rpc.Unarchived{})
 	}
 	s.ChunksWaiting, s.WaitingAtOther, s.Paired = waiting+atOther, atOther, r.takeoverIsSafe()
 	for _, missing := range []rpc.Missing{own, other, gone} {
@@ -97,9 +97,10 @@ func (r *Registrar) Status() Status {
 }
 
 // mayLackEntries is Status.AtLeast. A silent origin may be archiving beyond a split, unless the keepers have just been read.
+// The count also lacks what a forgotten run has archived on keepers that are gone, and the entries that neither their run nor their holders answer for.
 func (r *Registrar) mayLackEntries() bool {
 	parted := r.checkpointer.isPaired() && !r.partnerAnswers() && r.checkpointer.coveredUntil() < r.Now()-r.Tick*5/3
-	return !r.Freshness.CaughtUp() || r.Recovering() || parted
+	return !r.Freshness.CaughtUp() || !r.knowsEarlierRuns() || parted || r.unconfirmed.hasOthersThan(r.answeringRun())
 }
 
 // tookOverUnheard reports whether this is a backup that has acted, and has never heard what waited at the first origin.

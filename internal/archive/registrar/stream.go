@@ -38,6 +38,7 @@ type stream struct {
 	spool      *spool
 	onAirUntil atomic.Int64      // in node time
 	counted    chunk.SliceHeader // what countPlayed last dealt with
+	uncounted  uncounted
 
 	mu        sync.Mutex
 	committee placement.Committee
@@ -67,13 +68,14 @@ func (s *stream) run(ctx context.Context) {
 
 func (s *stream) live(ctx context.Context, c queuedChunk) {
 	s.onAirUntil.Store(int64(s.Now() + onAirTicks*s.Tick))
-	item := spooledOf(c.Chunk)
+	item, held := spooledOf(c.Chunk), s.HoldsShow()
 	var err error
 	if !c.saved {
 		err = s.spool.put(item, 0)
 	}
 	var holders []*placement.Keeper
-	if c.shown && !s.HoldsShow() {
+	// Those who end a hold may also tell of an end of the show.
+	if c.shown && s.outwaitHold(ctx) && !(held && s.isOffAir(item)) {
 		round := s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item)
 		s.feed.keepsUp.Store(round.archived)
 		if holders = placement.Distinct(round.acked); round.archived {
@@ -85,6 +87,17 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 	}
 	s.spool.markIfUnsaved(item.File.Name, err != nil)
 	s.feed.leaveWaiting(c.Chunk, err == nil, holders)
+}
+
+// outwaitHold reports whether the show may be archived, now or within half of liveTimeout. Keepers have a chunk
+// from the tree for longer than that, so one that comes at the end of a hold need not be uploaded.
+func (s *stream) outwaitHold(ctx context.Context) bool {
+	for until := s.Now() + liveTimeout/2; s.HoldsShow(); {
+		if s.Now() >= until || !task.Sleep(ctx, s.Tick/12) {
+			return false
+		}
+	}
+	return true
 }
 
 // ask has the committee store a chunk, and returns the finished round.

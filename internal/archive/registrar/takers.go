@@ -51,7 +51,7 @@ func (r *Registrar) countTakers(present []*placement.Keeper, answers map[rpc.Con
 	absent := r.Policy(false).Absent
 	for _, k := range placement.Only(all, func(k *placement.Keeper) bool { return !k.Open && k.Silence < absent && k.Free > 0 }) {
 		switch own := r.Roster.Record(k.Key); {
-		case slices.ContainsFunc(r.Network.Origins(), func(origin rpc.Contact) bool { return placement.SameNetwork(origin.Addr.Addr(), k.Addr.Addr()) }):
+		case r.Network.BesideOrigin(k.Addr.Addr()):
 			t.SameHost++
 		case own != nil && !own.Open || !r.Network.Counts(k.Addr):
 			t.Unreachable++

@@ -192,15 +192,31 @@ func (u *unconfirmed) sample(env task.Env, except catalogue.RunID) (some []catal
 	return task.Sample(env, some, maxRechecked)
 }
 
+// hasOthersThan reports whether any of the entries was not signed by a run.
+func (u *unconfirmed) hasOthersThan(run catalogue.RunID) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for at := range u.entries {
+		if archived.RunOf(at.Run) != run {
+			return true
+		}
+	}
+	return false
+}
+
+// answeringRun is the other origin's, or zero if that is silent.
+func (r *Registrar) answeringRun() catalogue.RunID {
+	if _, report, _ := r.other(); r.partnerAnswers() {
+		return report.Run
+	}
+	return 0
+}
+
 // askHolders finishes the entries about which their origin can no longer be asked.
 func (r *Registrar) askHolders(ctx context.Context) {
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
-		var answering catalogue.RunID
-		if _, report, _ := r.other(); r.partnerAnswers() {
-			answering = report.Run
-		}
 		calls := task.NewGroup(ctx)
-		for _, at := range r.unconfirmed.sample(r.Env, answering) {
+		for _, at := range r.unconfirmed.sample(r.Env, r.answeringRun()) {
 			calls.Go(func() {
 				if r.concludeForOther(ctx, at) {
 					r.unconfirmed.confirm(at)

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 )
@@ -91,9 +93,12 @@ func (r *Registrar) formerCouldHide(ctx context.Context, s spread) bool {
 	if r.Now()-left > membership.MinMemory {
 		return false
 	}
-	now, keepers := r.Now(), r.lastHeard()
-	unaware := placement.Only(otherThan(keepers, s.keepers), func(k *placement.Keeper) bool { return now-k.Silence < arrived+r.Tick })
-	return len(unaware) > 0 || !areQuorum(r.keepersAt(keepers, left)) && !areQuorum(r.stayedSince(ctx, s.keepers, left))
+	keepers := r.lastHeard()
+	unmet := placement.Only(otherThan(keepers, s.keepers), func(k *placement.Keeper) bool { return !r.Roster.MetSince(arrived+r.Tick, k.Key) })
+	slices.Reverse(unmet) // the most silent go first, so that a failure costs few calls
+	tell := func(ctx context.Context, k *placement.Keeper) bool { return r.Gossip.Exchange(ctx, rpc.To(k)) == nil }
+	told := r.callUntil(ctx, unmet, tell, func(_, failed []*placement.Keeper) bool { return len(failed) > 0 })
+	return len(told) < len(unmet) || !areQuorum(r.keepersAt(keepers, left)) && !areQuorum(r.stayedSince(ctx, s.keepers, left))
 }
 
 // lastMove returns the node times at which a single origin last ran on another computer, or never, and at which it next ran on this one.

@@ -21,6 +21,8 @@ const (
 	MaxPolled = 32
 	// MaxRecent is the most chunks that one reply names.
 	MaxRecent = 128
+	// MaxSmall and SmallBytes bound a call of GetSmall.
+	MaxSmall, SmallBytes = 512, 256 << 10
 	// MaxKeepers is the most that a roster lists.
 	MaxKeepers = 4096
 	// MaxRecordBytes holds a keeper's record with every shelf that it may have, at 8 bytes each.
@@ -60,6 +62,12 @@ var (
 	Prove     = Method[Challenge, [32]byte]{8, smallMessage, smallMessage, 4, shortTimeout, 0}
 	Held      = Method[[]store.ID, HeldReply]{9, MaxShelves*34 + smallMessage, MaxShelves + smallMessage, 4, shortTimeout, 0}
 	Scrub     = Method[store.ID, None]{10, smallMessage, smallMessage, 1, 3 * longTimeout, 0}
+
+	// GetSmall names up to MaxSmall chunks of the show. The reply has the small picture of the first that the peer has, up
+	// to about SmallBytes, as archived.PackSmall writes it, and nil for the others. The origin answers it too.
+	GetSmall = Method[[]ChunkRef, [][]byte]{110, MaxSmall*20 + smallMessage, SmallBytes + chunk.MaxSize + 8*MaxSmall + smallMessage, 4, shortTimeout, 1}
+	// AskAsPage has a keeper give its "list" or its "headings", as it does for a browser.
+	AskAsPage = Method[string, []byte]{111, smallMessage, chunk.MaxSize, 2, longTimeout, 1}
 
 	// A shelf is stored by Begin, then Put or Pull for each piece, then Commit.
 	Begin  = Method[BeginRequest, []bool]{11, store.MaxManifestBytes + smallMessage, smallMessage, 8, shortTimeout, 0}
@@ -125,6 +133,6 @@ type ConfirmReply struct {
 	_       struct{} `cbor:",toarray"`
 	Current bool
 	Heads   catalogue.Heads
-	// OtherSilent says that neither the other origin nor keepers on three hosts have been heard since this one started.
-	OtherSilent bool
+	// Uninformed says that peers are silent which may have items that this origin lacks. Its list is then worth no more than a keeper's.
+	Uninformed bool
 }

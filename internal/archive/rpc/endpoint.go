@@ -72,6 +72,7 @@ type Endpoint struct {
 	dialled uint64
 	met     []Contact
 	reached []Contact
+	shutOut []netip.AddrPort             // see WasShutOut
 	faint   map[netip.AddrPort]time.Time // see busyIfFaint
 }
 

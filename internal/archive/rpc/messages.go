@@ -197,7 +197,7 @@ type RegisterReply struct {
 	Withdrawn []int
 	// Replaced are the places of the files that would undo a correction. Nothing was signed, and the other files must be sent without them.
 	Replaced []int
-	// NeedsTrusted says that nothing was signed, since a shelf is on none of the keepers that the operator trusts. Trusted are those of them that are up.
+	// NeedsTrusted says that each shelf must be on a keeper that the operator trusts. With no Entry, one is not, and Trusted are those of them that are up.
 	NeedsTrusted bool
 	Trusted      []*placement.Keeper
 	// Place, if set, says that nothing was signed, and that the request is to be sent again with it.

@@ -26,6 +26,8 @@ type Network struct {
 	Learnt func() []netip.AddrPort
 	// OfOrigin, if set before the first use, says that this is an origin's, which decides what is archived.
 	OfOrigin bool
+	// HiddenAt, if set before the first use, gives the true hosts of origins that stay behind servers. Only they know those.
+	HiddenAt func() []netip.Addr
 
 	link     invite.Link
 	named    bool // the link gives an origin by a name that the internet may know
@@ -150,9 +152,14 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 	if n.OfOrigin && n.OnlyInside(addr) {
 		return false
 	}
-	return n.Allowed(addr) && !slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool {
-		return placement.SameNetwork(origin.Addr(), addr.Addr())
-	})
+	return n.Allowed(addr) && !n.BesideOrigin(addr.Addr())
+}
+
+// BesideOrigin reports whether a host is on the network of an origin, or of a server that the link names in an origin's place.
+func (n *Network) BesideOrigin(host netip.Addr) bool {
+	beside := func(origin netip.Addr) bool { return placement.SameNetwork(origin, host) }
+	return slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return beside(origin.Addr()) }) ||
+		n.HiddenAt != nil && slices.ContainsFunc(n.HiddenAt(), beside)
 }
 
 // OnlyInside reports whether an address is private though the link may be used from the internet.

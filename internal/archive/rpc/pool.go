@@ -33,6 +33,8 @@ type pooledConn struct {
 	err         error
 	open        atomic.Bool // conn is set
 	peerHasRoom atomic.Bool // the last reply came without crowdedFlag
+	// judged is set if the dial was still unanswered after the knocks that the keeper had asked for. It is closed once the reason is known.
+	judged atomic.Pointer[chan struct{}]
 
 	// Guarded by Endpoint.mu.
 	users, bulk int
@@ -174,6 +176,7 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 		if l.conn = conn; e.tcp != nil {
 			l.tcp = newTCPPool(e, conn)
 		}
+		e.awaitVerdict(l)
 		l.open.Store(true)
 		task.AfterFunc(conn.Context(), drop)
 	case err == ErrOutdated:

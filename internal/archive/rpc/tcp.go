@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -34,13 +33,13 @@ func movesPiece(method byte) bool {
 }
 
 // rewinder returns the function that makes a request ready to be sent again, or nil if it cannot be. That
-// keeps a station's paced pieces on QUIC, from whose round trips the pace is set.
+// is how a station keeps paced pieces on QUIC, from whose round trips the pace is set.
 func rewinder(request any) func() {
 	piece, ok := request.(PieceStream)
 	if !ok {
 		return func() {}
 	}
-	if whole, ok := piece.Bytes.(*bytes.Reader); ok {
+	if whole, ok := piece.Bytes.(io.Seeker); ok {
 		return func() { whole.Seek(0, io.SeekStart) }
 	}
 	return nil

@@ -71,7 +71,7 @@ type AddEvent struct {
 	Error  string     `json:"error,omitempty"`
 	// Warning says why a frame is not listed under the time in its header.
 	Warning string `json:"warning,omitempty"`
-	// Sent of Total new bytes have reached a keeper.
+	// Sent of Total new bytes have reached a keeper. Both count the files' own bytes, however they are packed.
 	Sent  *int64 `json:"sent,omitempty"`
 	Total *int64 `json:"total,omitempty"`
 	// Left files are not archived: they have failed, or are still to be added.
@@ -81,6 +81,12 @@ type AddEvent struct {
 	Files   *int64 `json:"files,omitempty"`
 	Bytes   *int64 `json:"bytes,omitempty"`
 	Receipt string `json:"receipt,omitempty"`
+	// Stored is what one copy of those Bytes, or of a file's Size, takes on a keeper.
+	Stored *int64 `json:"stored,omitempty"`
+	// Unproven says that strangers are known to reach fewer than three hosts of some of those files.
+	Unproven bool `json:"unproven,omitempty"`
+	// Untrusted says that the origin named no trusted keeper when some of them were added, so their hosts may be one person's.
+	Untrusted bool `json:"untrusted,omitempty"`
 	// Link and Citation are those of an edition that the origin has published.
 	Link     string `json:"link,omitempty"`
 	Citation string `json:"citation,omitempty"`
@@ -99,6 +105,9 @@ type adder struct {
 	activity  map[fileLocation]activity // of the files that are left to add, and of those that were added lately
 	pacer     *upload.Pacer
 	records   catalogue.Records
+	listed    map[entryKey][]*catalogue.Entry // the telescope's entries that the archive had when the job began
+	holders   holderSets
+	untrusted atomic.Bool
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
@@ -122,6 +131,7 @@ type adder struct {
 	met          map[fileLocation]bool   // the files in troubles that the current scan has seen
 	vanished     []sighting              // files that went before they were archived
 	files, bytes int64
+	stored       int64
 	scanBegan    time.Time // see noteScan
 	waited       time.Time
 }
@@ -146,7 +156,7 @@ func (j *AddJob) Check() (err error) {
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
-		searched: map[file]error{}, withSecret: map[file]bool{}, replaced: map[file]bool{},
+		searched: map[file]error{}, withSecret: map[file]bool{}, replaced: map[file]bool{}, listed: map[entryKey][]*catalogue.Entry{},
 		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
 		left: map[file]sighting{}, failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
@@ -252,7 +262,8 @@ func (s *adder) finish(ctx context.Context, err error) error {
 	}
 	failed := s.unfinished()
 	s.progress()
-	s.emit(AddEvent{Event: "done", Files: &s.files, Bytes: &s.bytes, Receipt: s.Receipt})
+	unproven := s.holders.someUnproven(ctx, s.depositor)
+	s.emit(AddEvent{Event: "done", Files: &s.files, Bytes: &s.bytes, Stored: &s.stored, Receipt: s.Receipt, Unproven: unproven, Untrusted: s.untrusted.Load()})
 	switch {
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted: run the same command again to go on")
@@ -295,8 +306,12 @@ func (s *adder) report(f file) {
 	delete(s.rereads, f)
 	s.forgetVanished(f)
 	delete(s.troubles, f.source())
-	s.files, s.bytes = s.files+1, s.bytes+f.size
-	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Time: new(time.Unix(0, s.read[f].time).UTC())}
+	stored := f.size
+	for _, it := range s.inReceipt(f) {
+		stored = it.Stored() // the last is the latest
+	}
+	s.files, s.bytes, s.stored = s.files+1, s.bytes+f.size, s.stored+stored
+	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Stored: &stored, Time: new(time.Unix(0, s.read[f].time).UTC())}
 	event.Warning = f.timeWarning(s.read[f].time)
 	if wasLeft && len(s.left) == 0 {
 		event.Left = new(s.unfinished())

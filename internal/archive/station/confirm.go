@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
@@ -55,11 +54,16 @@ func (s *adder) suggestHolders(entries []*catalogue.Entry) {
 // different files of one name do not replace each other's for ever.
 func (s *adder) compareWithArchive(ctx context.Context) error {
 	listed := map[version]bool{}
+	if len(s.versions) == 0 {
+		s.findListed(ctx)
+	}
 	for len(s.versions) > 0 {
+		clear(s.listed)
 		_, err := s.depositor.Index.Search(ctx, catalogue.Filter{Telescope: s.Telescope, Records: true}, func(_ catalogue.Signed, items []catalogue.Item) {
 			if items[0].Entry.IsRecord() {
 				s.records.Note(items[0].Entry)
 			}
+			s.noteListed(items[0].Entry)
 			for _, it := range items {
 				if it.Entry.Telescope == s.Telescope && s.versions[it.Name] != nil {
 					listed[versionOf(it.File)] = true
@@ -107,14 +111,26 @@ func (s *adder) inReceipt(f file) (items []catalogue.Item) {
 func readVersion(ctx context.Context, f file, buf []byte) (version, error) {
 	hash := sha256.New()
 	for from := int64(0); from < f.size; from += blockBytes {
-		err := fileBatch{[]file{f}, f.size}.each(from, from+blockBytes, func(_ int, part io.Reader, length int64) error {
-			return copyAll(hash, part, length, buf)
-		})
+		block := buf[:min(blockBytes, f.size-from)]
+		err := fileBatch{[]file{f}, f.size}.readAt(block, from)
+		hash.Write(block)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return version{}, err
 		}
 	}
 	return version{f.name, f.listedTime(), [sha256.Size]byte(hash.Sum(nil))}, f.unchanged()
+}
+
+// countCopies has the items' holders read their copies.
+func (s *adder) countCopies(ctx context.Context, items []catalogue.Item) client.CopyCount {
+	fetcher := &client.Fetcher{Endpoint: s.depositor.Uploader.Endpoint(), Index: s.depositor.Index}
+	copies, _ := fetcher.Count(ctx, items, true) // a failure confirms no copy, and adding then says what is wrong
+	if counts := s.depositor.Counts; counts != nil {
+		for id, keepers := range copies {
+			copies[id] = placement.Only(keepers, counts)
+		}
+	}
+	return copies
 }
 
 // forgetLost forgets those of the receipt's items of which under three hosts have a sound copy now,
@@ -123,16 +139,13 @@ func (s *adder) forgetLost(ctx context.Context, items []catalogue.Item) (sound [
 	if len(items) == 0 {
 		return nil, nil
 	}
-	fetcher := &client.Fetcher{Endpoint: s.depositor.Uploader.Endpoint(), Index: s.depositor.Index}
-	copies, _ = fetcher.Count(ctx, items, true) // a failure confirms no copy, and adding then says what is wrong
-	if counts := s.depositor.Counts; counts != nil {
-		for id, keepers := range copies {
-			copies[id] = placement.Only(keepers, counts)
-		}
-	}
+	copies = s.countCopies(ctx, items)
 	for _, it := range items {
 		if hosts, _ := copies.Copies(it); hosts >= placement.Quorum {
 			sound = append(sound, it)
+			for _, shelf := range client.ShelvesOf(it) {
+				s.holders.note(copies[shelf.ID])
+			}
 		} else {
 			s.versions[it.Name] = slices.DeleteFunc(s.versions[it.Name], func(other catalogue.Item) bool { return other.File == it.File })
 		}

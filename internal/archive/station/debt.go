@@ -78,8 +78,23 @@ func (d *debtReport) end(ctx context.Context, cutShort bool) {
 	}
 	if cutShort || left > 0 {
 		state, left = rpc.Stopped, max(1, left)
+	} else {
+		d.noteNothingLeft()
 	}
 	d.tell(context.WithoutCancel(ctx), state, left)
+}
+
+// noteNothingLeft empties the lists of this job and of those that it has taken up. If the origin misses the last word,
+// a later job can then answer for them, even when their archived files have been deleted.
+func (d *debtReport) noteNothingLeft() {
+	if d.word.Serial > 0 { // or it has no list, and the origin knows of no debt
+		d.unsettled.replace(d.job.Folder, unsettledJob{Folder: d.job.Folder})
+	}
+	for range len(d.takenUp) {
+		folder := <-d.takenUp
+		d.unsettled.replace(folder, unsettledJob{Folder: folder})
+		d.takenUp <- folder
+	}
 }
 
 // tell gives the job's own word, and then settles the jobs that it has taken up. An origin that does not hear it goes on waiting.

@@ -103,7 +103,8 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 	var d *upload.Depositor
 	d = &upload.Depositor{
 		Uploader: upload.NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
-		Counts: func(k *placement.Keeper) bool { return remote.Network.Counts(k.Addr) },
+		SearchOrigin: remote.SearchOrigin,
+		Counts:       func(k *placement.Keeper) bool { return remote.Network.Counts(k.Addr) },
 		OriginRun: func(ctx context.Context) catalogue.RunID {
 			ctx, cancel := task.WithTimeout(ctx, originTimeout)
 			defer cancel()

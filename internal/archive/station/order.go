@@ -72,28 +72,35 @@ func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client
 	group, ctx := task.WithGroup(ctx)
 	group.SetLimit(maxRenewing)
 	for _, old := range entries {
-		entry := s.newEntry(old.Files)
-		for _, shelf := range old.Shelves {
-			// Whoever an entry names keeps its copy for good, so the same hosts are named again if they can be.
-			named := placement.Only(copies[shelf.ID], func(k *placement.Keeper) bool {
-				return slices.ContainsFunc(shelf.Holders, func(h catalogue.Holder) bool { return h.Key == k.Key })
-			})
-			hosts := placement.Apart(slices.Concat(named, copies[shelf.ID]))
-			shelf.Holders = nil
-			for _, k := range hosts[:min(len(hosts), placement.Quorum)] {
-				shelf.Holders = append(shelf.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
-			}
-			entry.Shelves = append(entry.Shelves, shelf)
-		}
+		entry := s.entryOnShelves(old, old.Files, copies)
 		group.Try(func() error {
 			reply, err := s.depositor.Register(ctx, &entry)
 			if err == nil && reply.Entry != nil {
-				err = s.record(reply, entry.Files)
+				err = s.record(reply, &entry)
 			}
 			return err
 		})
 	}
 	group.Wait()
+}
+
+// entryOnShelves returns a new entry for files whose bytes are those of an old one.
+func (s *adder) entryOnShelves(old *catalogue.Entry, files []catalogue.File, copies client.CopyCount) catalogue.Entry {
+	entry := s.newEntry(files)
+	entry.Saved = old.Saved
+	for _, shelf := range old.Shelves {
+		// Whoever an entry names keeps its copy for good, so the same hosts are named again if they can be.
+		named := placement.Only(copies[shelf.ID], func(k *placement.Keeper) bool {
+			return slices.ContainsFunc(shelf.Holders, func(h catalogue.Holder) bool { return h.Key == k.Key })
+		})
+		hosts := placement.Apart(slices.Concat(named, copies[shelf.ID]))
+		shelf.Holders = nil
+		for _, k := range hosts[:min(len(hosts), placement.Quorum)] {
+			shelf.Holders = append(shelf.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
+		}
+		entry.Shelves = append(entry.Shelves, shelf)
+	}
+	return entry
 }
 
 // newEntry begins an entry that follows all known versions of its files.
@@ -110,9 +117,9 @@ func (s *adder) newEntry(files []catalogue.File) catalogue.Entry {
 }
 
 // record checks the entry that the origin has signed for some files, and adds it to the receipt.
-func (s *adder) record(reply rpc.RegisterReply, files []catalogue.File) error {
+func (s *adder) record(reply rpc.RegisterReply, asked *catalogue.Entry) error {
 	signed, err := reply.Entry.Open(identity.Key(s.link.Key))
-	if err != nil || !slices.Equal(signed.Files, files) || len(reply.Holders) == 0 {
+	if err != nil || !slices.Equal(signed.Files, asked.Files) || !slices.Equal(signed.Saved, asked.Saved) || len(reply.Holders) == 0 {
 		return errors.New("the origin signed something other than these files")
 	}
 	link := invite.Link{Key: s.link.Key, Origins: s.link.Origins}
@@ -125,7 +132,7 @@ func (s *adder) record(reply rpc.RegisterReply, files []catalogue.File) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.learn(signed)
-	for _, f := range files {
+	for _, f := range signed.Files {
 		s.registered[f.Name] = true
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
@@ -30,19 +30,20 @@ const (
 	commitGrace = 500 * time.Millisecond
 )
 
-// addPass is one pass over the files that are ready. One goroutine hashes them
+// addPass is one pass over the files that are ready. One goroutine reads them
 // in order, a shelf at a time, and each shelf leaves as soon as it is hashed.
 type addPass struct {
 	*adder
 	sending, placing chan struct{}
 	incomplete       atomic.Bool
+	kept             atomic.Int64 // see maxKeptBytes
 }
 
 // pass reports whether all the files were archived. It fails, and stops, on
 // trouble with the archive; trouble with a file costs only that file.
 func (s *adder) pass(ctx context.Context, files []file) (complete bool, err error) {
 	p := &addPass{adder: s, sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing)}
-	all := batches(files)
+	all := p.relist(ctx, batches(files))
 	s.unsent.Store(0)
 	for _, b := range all {
 		s.total.Add(b.size)
@@ -103,6 +104,7 @@ func (p *addPass) begin(ctx context.Context, b fileBatch) (finish func() error) 
 		sums[i] = sha256.New()
 	}
 	var pending []*upload.PendingShelf
+	var saved []int64
 	var sent atomic.Int64
 	shelves, shelfCtx := task.WithGroup(ctx)
 	for from := int64(0); from == 0 || from < b.size; from += store.MaxBytes {
@@ -114,16 +116,18 @@ func (p *addPass) begin(ctx context.Context, b fileBatch) (finish func() error) 
 			break
 		}
 		out := sync.OnceFunc(func() { <-p.sending })
-		load, err := p.load(ctx, b, from, sums)
+		var load *upload.PendingShelf
+		shelf, err := p.shelve(ctx, b, from, sums)
 		if err == nil {
-			pending = append(pending, load)
-			load.Progress = p.tracker(load.Manifest.Size(), &sent, out)
+			load = p.pendingShelf(shelf, p.tracker(shelf, &sent, out))
+			pending, saved = append(pending, load), append(saved, shelf.saved...)
 		}
 		shelves.Try(func() error {
 			defer func() { out(); <-p.placing }()
 			if err != nil {
 				return err
 			}
+			defer shelf.release()
 			if err := p.depositor.Place(shelfCtx, load); err != nil {
 				return err
 			}
@@ -137,7 +141,7 @@ func (p *addPass) begin(ctx context.Context, b fileBatch) (finish func() error) 
 	return func() error {
 		err := errors.Join(shelves.Wait(), ctx.Err())
 		if err == nil {
-			err = p.commit(ctx, b, sums, pending)
+			err = p.commit(ctx, b, sums, saved, pending)
 		}
 		if err != nil {
 			p.total.Add(-b.size)
@@ -160,54 +164,35 @@ func takeSlot(ctx context.Context, slots chan struct{}) bool {
 
 // tracker returns a Progress function that counts one shelf's bytes as sent. It calls out once all have
 // been.
-func (p *addPass) tracker(size int64, batchSent *atomic.Int64, out func()) func(int64) {
+func (p *addPass) tracker(s *shelf, batchSent *atomic.Int64, out func()) func(int64) {
 	var last int64
 	whole := sync.OnceFunc(func() {
 		if out(); p.unsent.Add(-1) == 0 {
 			p.measure("sent")
 		}
 	})
-	return func(bytes int64) {
+	return func(stored int64) {
+		bytes := s.size
+		if stored < s.manifest.Size() {
+			bytes = stored * s.size / s.manifest.Size()
+		}
 		p.sent.Add(bytes - last)
 		batchSent.Add(bytes - last)
-		if last = bytes; bytes == size {
+		if last = bytes; bytes == s.size {
 			whole()
 		}
 	}
 }
 
-// load hashes the shelf that starts at from. The files' own hashes come from
-// the same reading, so they describe the very bytes that the pieces do.
-func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash.Hash) (*upload.PendingShelf, error) {
-	var builder store.Builder
-	to := min(from+store.MaxBytes, b.size)
-	err := b.each(from, to, func(index int, part io.Reader, length int64) error {
-		if err := p.checkContent(ctx, b.files[index]); err != nil {
-			return err
-		}
-		return copyAll(hashes{ctx, &builder, sums[index]}, part, length, p.buf)
-	})
-	if err != nil {
-		return nil, err
-	}
-	m := builder.Manifest()
+func (p *addPass) pendingShelf(s *shelf, progress func(int64)) *upload.PendingShelf {
+	id := s.manifest.ID()
 	return &upload.PendingShelf{
-		Manifest: m, Prefer: p.placed.before[m.ID()], Waiting: p.waiting, Pacer: p.pacer,
-		Begun: func(k *placement.Keeper) { p.placed.add(m.ID(), k) },
-		Read: func(piece int, buf []byte) ([]byte, error) {
-			offset, length := m.Span(piece)
-			buf = slices.Grow(buf[:0], length)[:length]
-			rest := buf
-			return buf, b.each(from+offset, from+offset+int64(length), func(_ int, part io.Reader, length int64) error {
-				_, err := io.ReadFull(part, rest[:length])
-				rest = rest[length:]
-				return err
-			})
-		},
-	}, nil
+		Manifest: s.manifest, Read: s.readPiece, Prefer: p.placed.before[id], Waiting: p.waiting, Pacer: p.pacer, Progress: progress,
+		Begun: func(k *placement.Keeper) { p.placed.add(id, k) },
+	}
 }
 
-func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pending []*upload.PendingShelf) error {
+func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, saved []int64, pending []*upload.PendingShelf) error {
 	var files []catalogue.File
 	for i, f := range b.files {
 		at := f.listedTime()
@@ -220,14 +205,32 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 	commitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer task.AfterFunc(ctx, func() { task.Sleep(commitCtx, commitGrace); cancel() })()
-	reply, err := p.depositor.Commit(commitCtx, p.newEntry(files), pending)
+	entry := p.newEntry(files)
+	if slices.Max(saved) > 0 {
+		entry.Saved = saved
+	}
+	reply, err := p.depositor.Commit(commitCtx, entry, pending)
 	if err != nil {
 		return err
 	}
+	var holders [][]*placement.Keeper
+	for _, l := range pending {
+		holders = append(holders, l.Holders())
+	}
+	return p.conclude(b, &entry, reply, holders)
+}
+
+// conclude reports what the origin has done with a batch's entry. holders are those of each shelf.
+func (p *addPass) conclude(b fileBatch, entry *catalogue.Entry, reply rpc.RegisterReply, holders [][]*placement.Keeper) error {
 	if reply.Entry == nil {
 		p.incomplete.Store(true) // the next pass sends the batch without the files that the origin has refused
-	} else if err := p.record(reply, files); err != nil {
+	} else if err := p.record(reply, entry); err != nil {
 		return err
+	} else {
+		for _, keepers := range holders {
+			p.holders.note(keepers)
+		}
+		p.untrusted.CompareAndSwap(false, !reply.NeedsTrusted)
 	}
 	for i, f := range b.files {
 		if slices.Contains(reply.Replaced, i) {
@@ -242,7 +245,7 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 			p.trouble(f.source(), "skipped", client.ErrWithdrawn)
 		}
 		p.mu.Lock()
-		if p.read[f] = versionOf(&files[i]); withdrawn {
+		if p.read[f] = versionOf(&entry.Files[i]); withdrawn {
 			p.withdrawn[p.read[f]] = true
 			delete(p.left, f)
 		} else if reply.Entry != nil {

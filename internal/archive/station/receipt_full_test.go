@@ -30,7 +30,7 @@ func TestFilesAreArchivedThoughTheReceiptTakesNoWrites(t *testing.T) {
 		s := newAdder(t.Context(), AddJob{Telescope: "east"}, before, func(e AddEvent) { warned = warned || e.Event == "waiting" })
 		s.receipt, s.link = writer, invite.Link{Key: origin.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: "example.org", Port: 1}}}
 		e := &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{}}, Files: []catalogue.File{{Name: "a"}}}
-		err = s.record(rpc.RegisterReply{Entry: catalogue.Sign(origin, catalogue.Position{}, e), Holders: make([][]catalogue.Holder, 1)}, e.Files)
+		err = s.record(rpc.RegisterReply{Entry: catalogue.Sign(origin, catalogue.Position{}, e), Holders: make([][]catalogue.Holder, 1)}, e)
 		if err != nil || !s.registered["a"] || !warned {
 			t.Fatalf("it gave %v, and warned: %v", err, warned)
 		}

@@ -170,14 +170,14 @@ type fileError struct {
 func (e fileError) Unwrap() error { return e.error }
 
 // each calls use with each file's part of a range of the batch, whose files are laid end to end.
-func (b fileBatch) each(from, to int64, use func(index int, part io.Reader, length int64) error) error {
+func (b fileBatch) each(from, to int64, use func(index int, part *io.SectionReader) error) error {
 	var start int64
 	for i, f := range b.files {
 		lo, hi := max(from, start), min(to, start+f.size)
 		if lo < hi {
 			opened, err := os.Open(f.path)
 			if err == nil {
-				err = use(i, io.NewSectionReader(opened, lo-start, hi-lo), hi-lo)
+				err = use(i, io.NewSectionReader(opened, lo-start, hi-lo))
 				opened.Close()
 			}
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
@@ -190,4 +190,13 @@ func (b fileBatch) each(from, to int64, use func(index int, part io.Reader, leng
 		start += f.size
 	}
 	return nil
+}
+
+// readAt fills buf from a place in the batch.
+func (b fileBatch) readAt(buf []byte, at int64) error {
+	return b.each(at, at+int64(len(buf)), func(_ int, part *io.SectionReader) error {
+		_, err := io.ReadFull(part, buf[:part.Size()])
+		buf = buf[part.Size():]
+		return err
+	})
 }

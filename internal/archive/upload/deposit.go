@@ -32,6 +32,8 @@ type Depositor struct {
 	Index    client.Index
 	// Suggest, if set, gives Index more keepers to ask.
 	Suggest func(...rpc.Contact)
+	// SearchOrigin, if set, searches without waiting for any keeper, and reports whether that worked.
+	SearchOrigin func(context.Context, catalogue.Filter, func(catalogue.Signed, []catalogue.Item)) bool
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
 	// Revert has Register make files the newest again that a later version has replaced.
@@ -78,6 +80,9 @@ func (l *PendingShelf) wait(reason error) {
 		l.Waiting(reason)
 	}
 }
+
+// Holders returns the keepers that have it so far.
+func (l *PendingShelf) Holders() []*placement.Keeper { return l.holders }
 
 func (l *PendingShelf) hostsMissing() int { return placement.Quorum - len(placement.Apart(l.holders)) }
 

@@ -30,6 +30,9 @@ const (
 	// lossMemory is about how many packets the share of lost ones is taken over.
 	lossMemory = 200
 	unlimited  = 100_000 * unit.Mbps
+	// At wideRate, the calls that tell keepers to pull pieces give a round trip every few milliseconds, through the same queue as the
+	// pieces. Those can then go over TCP, which takes half the processor time, for wideFor after the line was last measured so.
+	wideRate, wideFor = 300 * unit.Mbps, 2 * steadyPeriod
 )
 
 // Pacer spreads one job's pieces out in time. It works above QUIC, where its waits do not count as the line's.
@@ -48,6 +51,7 @@ type Pacer struct {
 	beat    keyframeBeat
 
 	sampled, reported time.Time
+	wideUntil         time.Time
 	last              map[uint64]rpc.Path
 	bases             map[netip.AddrPort]baseRTT
 	report            lineReport
@@ -166,6 +170,9 @@ func (p *Pacer) sample(now time.Time) {
 	}
 	p.report.length, p.report.used = min(length, time.Second), unit.RateOf(p.bytes, length)
 	p.yielder.observe(p.report)
+	if p.wideUntil = (time.Time{}); p.report.used >= wideRate && !p.report.lost {
+		p.wideUntil = now.Add(wideFor)
+	}
 	p.reported, p.report, p.samples, p.bytes = now, lineReport{loss: p.report.loss}, 0, 0
 }
 
@@ -179,6 +186,19 @@ func (p *Pacer) base(now time.Time, path rpc.Path) time.Duration {
 	b.now = min(b.now, path.LatestRTT)
 	p.bases[path.Addr] = b
 	return min(b.now, b.before)
+}
+
+// pace returns a piece's bytes as they may be sent. Only those that can be sought may go over TCP.
+func (p *Pacer) pace(ctx context.Context, piece io.ReadSeeker) io.Reader {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.endpoint.Env.Now().Before(p.wideUntil) {
+		return paced{p, ctx, piece}
+	}
+	return struct {
+		io.Reader
+		io.Seeker
+	}{paced{p, ctx, piece}, piece}
 }
 
 // paced is a piece's bytes, which come no faster than the pacer allows.

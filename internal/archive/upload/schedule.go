@@ -133,7 +133,7 @@ func (r *uploadRun) passesOver(from *uploadTarget) bool {
 // helps reports whether this peer sends pieces that a keeper could give, because they would be late. It is quicker to help a seed:
 // a deposit that replaces a holder has nothing else to send, while the other two pass the shelf on over narrow lines.
 func (r *uploadRun) helps(source *uploadTarget) bool {
-	return r.Displace && source.seed && source.took > usualPace && r.hasSpareUpload() || r.mayRace() && source.took > r.patience()
+	return r.Displace && source.seed && source.took > usualPace && r.hasSpareUpload() || source.took > r.patience() && r.mayRace()
 }
 
 // forwardingLimit is how many pieces may wait on m to be passed on. A keeper that is far slower than

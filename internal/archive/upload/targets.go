@@ -127,6 +127,11 @@ func (r *uploadRun) offer(m *uploadTarget) {
 				return err
 			}
 		}
+		if len(r.grant) > 0 && r.endpoint.WasShutOut(k.Addr) { // it then refuses the shelf, unless it has been proven since
+			if _, err := rpc.ReportShutOut.Call(r.ctx, r.endpoint, rpc.To(k), r.grant); err != nil {
+				return err
+			}
+		}
 		have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.BeginRequest{Manifest: r.Manifest, Grant: r.grant, Warrant: r.Warrant})
 		if err == nil && len(have) != r.Manifest.Pieces() {
 			err = rpc.ErrRefused

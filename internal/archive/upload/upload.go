@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -195,7 +196,7 @@ func (r *uploadRun) send(ctx context.Context, to *placement.Keeper, piece int) e
 	}
 	stream := p.Stream()
 	if r.Pacer != nil {
-		stream.Bytes = paced{r.Pacer, ctx, stream.Bytes}
+		stream.Bytes = r.Pacer.pace(ctx, bytes.NewReader(p.Data))
 	}
 	_, err = rpc.Put.Call(ctx, r.endpoint, rpc.To(to), stream)
 	// The keeper checks every piece, so this peer checks its own copy only if the keeper reports damage.

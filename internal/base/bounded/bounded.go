@@ -7,6 +7,8 @@ import "slices"
 func Push[T any](items []T, v T, limit int) []T {
 	if len(items) >= limit {
 		items = slices.Delete(items, 0, 1)
+	} else if len(items) == cap(items) && 2*len(items) > limit { // append would make room beyond the limit
+		items = append(make([]T, 0, limit), items...)
 	}
 	return append(items, v)
 }

@@ -32,6 +32,9 @@ func Encode(v any) []byte {
 // Decode reads exactly one CBOR value.
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
+// DecodeFirst reads one CBOR value, and returns what follows it.
+func DecodeFirst(data []byte, v any) (rest []byte, _ error) { return decoder.UnmarshalFirst(data, v) }
+
 // EncodeFile gives the bytes of a file: magic, which names its kind and version, and then v.
 func EncodeFile(magic string, v any) []byte { return append([]byte(magic), Encode(v)...) }
 

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // A browser is dialled through its introducer, like any peer behind a NAT. It answers the Knock by preparing
@@ -20,6 +21,13 @@ const handshakeBytes = 2000
 // Carrier is what moves a node's datagrams, if that is more than a UDP socket. Its methods must not block or call back into the node.
 type Carrier interface {
 	Traits() nat.Traits
+}
+
+// Detourer is a Carrier that can use TCP although UDP gets through.
+type Detourer interface {
+	// AvoidUDP does that for some minutes, or until TCP fails or ResumeUDP is called.
+	AvoidUDP()
+	ResumeUDP()
 }
 
 // Connector is a browser's Carrier, which needs a connection to a peer before datagrams can go there.
@@ -46,6 +54,7 @@ func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
 	if carrier != nil {
 		t.NAT.Traits = carrier.Traits
 		t.connector, _ = carrier.(Connector)
+		t.Detourer, _ = carrier.(Detourer)
 	}
 	if t.connector == nil {
 		return
@@ -87,8 +96,12 @@ func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) 
 // mayPass limits what the node sends as an introducer. A session, which may be nil, doubles the size. Signals have a budget
 // of their own, so that a flood of new introductions cannot keep those that have begun from finishing.
 func (t *Table) mayPass(now unit.Instant, budget *unit.Bucket, s *wire.Session) bool {
-	if s == nil {
-		return t.mayAnswer(now, budget, strangerAnswerBytes)
+	bytes := strangerAnswerBytes
+	if s != nil {
+		bytes *= 2
 	}
-	return t.mayAnswer(now, budget, 2*strangerAnswerBytes)
+	if t.NAT.Server && t.Uplink.Declared() && t.Counterpart != nil {
+		bytes /= tuning.ServerIntroductions
+	}
+	return t.mayAnswer(now, budget, bytes)
 }

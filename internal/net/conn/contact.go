@@ -44,6 +44,9 @@ func (t *Table) mayBeDeviceAtHome(addr netip.AddrPort) bool {
 // CanReach reports whether a dial to peer can succeed.
 func (t *Table) CanReach(peer *wire.Contact) bool {
 	self := t.NAT.Self()
+	if peer.Features.Has(wire.FeedsLeaves) {
+		self = t.Self()
+	}
 	if !nat.Compatible(&self, peer) {
 		return false
 	}
@@ -59,4 +62,13 @@ func (t *Table) towards(self *wire.Contact, peer wire.Contact) wire.Contact {
 		peer.Way, peer.Other = *peer.Other, new(peer.Way)
 	}
 	return peer
+}
+
+// Self returns the node's contact with its Role. It names no introducers.
+func (t *Table) Self() wire.Contact {
+	self := t.NAT.Self()
+	if t.Role != nil {
+		self.Features |= t.Role()
+	}
+	return self
 }

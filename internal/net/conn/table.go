@@ -89,6 +89,8 @@ type Config struct {
 type Table struct {
 	Config
 	NAT *nat.Reachability
+	// Detourer is the carrier, or nil if that has no choice of ways.
+	Detourer Detourer
 	// Counterpart is the table of the process's node in the other picture's tree, or nil.
 	Counterpart *Table
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
@@ -97,7 +99,9 @@ type Table struct {
 	OriginID identity.ID
 	// SparesStrangers says that the node sends no Punch, because each would leave one host fewer that can test its own reach.
 	SparesStrangers bool
-	SentBytes       int
+	// Role, unless it is nil, returns the features that the node has in its own tree.
+	Role      func() wire.Features
+	SentBytes int
 	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
 	LaneBytes int
 

@@ -45,7 +45,7 @@ func (t *Table) OtherOrigin(addr netip.AddrPort, turn int) (netip.AddrPort, bool
 // Contact returns how to reach this node. For each way that is not open, the first of the given
 // connections whose peer is open in that family introduces others. Any of them may be nil.
 func (t *Table) Contact(introducers ...*Conn) wire.Contact {
-	self := t.NAT.Self()
+	self := t.Self()
 	for _, way := range [...]*wire.Way{&self.Way, self.Other} {
 		for _, c := range introducers {
 			if way == nil || way.Via.IsValid() || way.Reach == wire.Open && !t.NAT.OnlyByTCP(way.Addr.Addr()) || c == nil || !c.Peer.Features.Has(wire.Introduces) {

@@ -19,6 +19,8 @@ type address struct {
 	peerPort uint16 // as another peer last saw it, or zero
 	// doubted says that a peer has seen another port than the origin did some time before. The NAT may only have changed it since.
 	doubted bool
+	// disputed says that the newest word on it is a peer's, who saw another public host.
+	disputed bool
 
 	testingSince unit.Instant
 	nonce        uint32
@@ -52,7 +54,7 @@ func (a *address) sentTo(now unit.Instant, host netip.Addr, invited bool) {
 
 func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
 	before := a.seen
-	a.seen, a.seenAt, a.doubted = addr, now, false
+	a.seen, a.seenAt, a.doubted, a.disputed = addr, now, false, false
 	switch {
 	case addr.Addr() != a.way.Addr.Addr():
 		a.testingSince, a.mappingTest, a.peerPort = 0, wire.Check{}, 0
@@ -67,6 +69,9 @@ func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin net
 }
 
 func (a *address) seenByPeer(now unit.Instant, addr netip.AddrPort, isOrigin bool) (moved bool) {
+	if host := addr.Addr(); a.way.SameFamily(host) && !host.IsPrivate() {
+		a.disputed = !a.atHome(host)
+	}
 	switch {
 	case addr.Addr() != a.way.Addr.Addr():
 		return true

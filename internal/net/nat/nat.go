@@ -156,6 +156,9 @@ func (r *Reachability) SeenByPeer(now unit.Instant, addr netip.AddrPort, isOrigi
 	return r.facing(addr.Addr()).seenByPeer(now, addr, isOrigin)
 }
 
+// Disputed reports whether a peer has seen this one on another network, and the origin has not said anything since.
+func (r *Reachability) Disputed() bool { return r.main.disputed }
+
 // Mapped says that the router now forwards this public IPv4 address to the peer's socket, or that it has stopped if addr is zero.
 // The address is used only once a stranger's datagram has come through it.
 func (r *Reachability) Mapped(now unit.Instant, addr netip.AddrPort) {

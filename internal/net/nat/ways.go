@@ -25,6 +25,7 @@ func WayIn(peer *wire.Contact, host netip.Addr) *wire.Way {
 // choose returns the way by which from can dial to, or nil.
 func choose(from, to *wire.Contact) *wire.Way {
 	switch {
+	case to.Features.Has(wire.FeedsLeaves) && from.Features.Has(wire.Branch):
 	case meets(from, &to.Way, to.Features):
 		return &to.Way
 	case to.Other != nil && to.Other.Reachable() && meets(from, to.Other, to.Features):

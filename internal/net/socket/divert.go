@@ -5,6 +5,8 @@ package socket
 type Service byte
 
 const (
+	// Tunnelled is all that passes between a hidden origin and its servers. See Tunnel.
+	Tunnelled Service = 0x1c
 	// Recap is what two origins tell each other of the event's figures.
 	Recap Service = 0x1d
 	// Fleet is the servers' check-ins at the origins.

@@ -74,6 +74,9 @@ func (o *outbox) latest(path Path) *train {
 
 // Flush implements datagram.Outbox. A datagram that the system refuses is lost like any other; SendFailure says why.
 func (o *outbox) Flush() {
+	if o.socket.tunnel != nil {
+		o.flushToTunnel()
+	}
 	if o.used == 0 {
 		return
 	}
@@ -85,6 +88,18 @@ func (o *outbox) Flush() {
 	o.socket.failure.Store(nil)
 	o.sender.send(o.trains[:o.used])
 	o.used = 0
+}
+
+// flushToTunnel takes the tunnel's trains out, and keeps the others in order.
+func (o *outbox) flushToTunnel() {
+	kept := 0
+	for i := range o.used {
+		if t := &o.trains[i]; !tunnels(o.socket.tunnel, t.path.Remote, t.data, t.segment) {
+			o.trains[kept], *t = *t, o.trains[kept]
+			kept++
+		}
+	}
+	o.used = kept
 }
 
 func (s *Socket) refused(err error) { s.failure.Store(&err) }
@@ -109,6 +124,13 @@ func (s *Socket) sendSingly(t *train) {
 
 // Write sends one datagram at once. Unlike Queue, it is safe for concurrent use.
 func (s *Socket) Write(path Path, data []byte) {
+	if !tunnels(s.tunnel, path.Remote, data, len(data)) {
+		s.WriteDirectly(path, data)
+	}
+}
+
+// WriteDirectly is Write for the tunnel's own datagrams.
+func (s *Socket) WriteDirectly(path Path, data []byte) {
 	s.count(data, len(data))
 	s.strangers.noteWrite(path.Remote.Addr())
 	_ = s.write(path, data) // a refused datagram is lost like any other

@@ -22,6 +22,7 @@ type quicConn struct {
 	conn      udpConn
 	nat64     *nat64.Translator
 	strangers *strangers
+	tunnel    Tunnel // usually nil
 	inbox     *inbox
 	limiter   *limiter
 	inUse     atomic.Bool // until it is, QUIC datagrams are dropped and not queued
@@ -71,6 +72,9 @@ func (c *quicConn) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, e
 	for burst := range slices.Chunk(b, max(1, c.limiter.burstBytes()/segment)*segment) {
 		if !c.limiter.wait(len(burst), (len(burst)+segment-1)/segment) {
 			break // lost, as in a full queue
+		}
+		if tunnels(c.tunnel, to, burst, segment) {
+			continue
 		}
 		c.traffic.Add(int64(Cost(len(burst), (len(burst)+segment-1)/segment)))
 		if _, _, err := c.conn.WriteMsgUDP(burst, oob, addr); err != nil && !isDatagramLoss(err) {

@@ -48,14 +48,16 @@ type ancillary struct {
 
 // Socket is safe for concurrent use, except for Queue and Flush, which the caller must serialise.
 type Socket struct {
-	conn      *net.UDPConn
-	system    *system
-	closed    atomic.Bool
-	traffic   atomic.Int64 // all but what QUIC sends
-	nat64     nat64.Translator
-	strangers *strangers
-	failure   atomic.Pointer[error]  // nil unless the last flush had one
-	diverted  [1 << 8]func(Datagram) // by the first byte
+	conn              *net.UDPConn
+	system            *system
+	closed            atomic.Bool
+	traffic           atomic.Int64 // all but what QUIC sends
+	nat64             nat64.Translator
+	strangers         *strangers
+	failure           atomic.Pointer[error]  // nil unless the last flush had one
+	diverted          [1 << 8]func(Datagram) // by the first byte
+	tunnel            Tunnel                 // usually nil
+	hidden, keepsQUIC bool
 
 	received []Datagram // owned by Serve
 	*outbox             // owned by the caller of Queue and Flush
@@ -128,9 +130,13 @@ func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	s.strangers.noteRead(from.Addr())
 	for len(data) > 0 {
 		end := min(segment, len(data))
-		if data[0]&quicBit == 0 {
-			s.take(Datagram{Path: Path{Remote: from, Local: about.local}, Data: data[:end:end], Arrived: about.arrived})
-		} else {
+		switch d := (Datagram{Path: Path{Remote: from, Local: about.local}, Data: data[:end:end], Arrived: about.arrived}); {
+		case s.tunnel != nil && Service(data[0]) == Tunnelled:
+			s.takeFromTunnel(d)
+		case s.hidden:
+		case data[0]&quicBit == 0 || s.keepsQUIC:
+			s.take(d)
+		default:
 			for end < len(data) && data[end]&quicBit != 0 {
 				end = min(end+segment, len(data))
 			}
@@ -167,7 +173,7 @@ func trainCost(train []byte, segment int) int {
 	return Cost(len(train), max(1, (len(train)+segment-1)/max(segment, 1)))
 }
 
-// TakeQUICSent returns the bytes that QUIC has sent since the last call.
+// TakeQUICSent returns the bytes that QUIC has sent since the last call, and those that Forwarded has added.
 func (s *Socket) TakeQUICSent() int { return int(s.shared.limiter.sent.Swap(0)) }
 
 // Close ends Serve and every QUIC connection.

@@ -59,3 +59,9 @@ func (s *Socket) TakeStrangers() []netip.Addr {
 	s.strangers.heard = nil
 	return heard
 }
+
+// WroteTo is false only for an address that the socket has never written to.
+func (s *Socket) WroteTo(addr netip.Addr) bool {
+	word, bit := s.strangers.place(addr)
+	return word.Load()&bit != 0
+}

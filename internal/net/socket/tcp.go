@@ -2,6 +2,7 @@ package socket
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -27,6 +28,9 @@ func (s *Socket) Ample() bool { return s.shared.limiter.ample() }
 
 // DialTCP connects from the socket's host.
 func (s *Socket) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+	if s.hidden {
+		return nil, errors.ErrUnsupported
+	}
 	var dialer net.Dialer
 	if host := s.Addr().Addr(); !host.IsUnspecified() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(host, 0))

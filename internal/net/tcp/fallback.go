@@ -47,6 +47,15 @@ func (p *Port) AvoidUDP() {
 	}
 }
 
+// ResumeUDP undoes AvoidUDP. The next answer over UDP brings the viewer back to it.
+func (p *Port) ResumeUDP() {
+	if f := p.fallback; f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.detour, f.triedUDP = mtu.Detour{}, time.Time{}
+	}
+}
+
 func (f *fallback) avoidsUDP() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

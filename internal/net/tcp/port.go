@@ -57,7 +57,7 @@ type Port struct {
 	hosts map[netip.Prefix]int
 }
 
-// New wraps a UDP port that is bound to addr. If dials is set, the port turns to TCP when UDP brings no answers.
+// New wraps a UDP port, and listens on addr unless that is zero. If dials is set, the port turns to TCP when UDP brings no answers.
 func New(udp datagram.Port, addr netip.AddrPort, dials bool) *Port {
 	p := &Port{udp: udp, addr: addr, conns: map[netip.AddrPort]*conn{}, hosts: map[netip.Prefix]int{}}
 	p.Outbox = &outbox{port: p, udp: udp}
@@ -79,10 +79,8 @@ func (p *Port) Traffic() int64 { return p.traffic.Load() }
 func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 	p.handle = handle
 	p.serving.Store(true)
-	if listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(p.addr)); err == nil {
-		p.listening.Store(true)
-		context.AfterFunc(p.ctx, func() { listener.Close() })
-		p.running.Go(func() { p.accept(listener) })
+	if p.addr.IsValid() {
+		p.listen()
 	}
 	err := p.udp.Serve(func(batch []datagram.Datagram) {
 		onLAN := func(d datagram.Datagram) bool { return p.OnLAN(d.Remote.Addr()) }
@@ -104,6 +102,14 @@ func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 	p.mu.Unlock()
 	p.running.Wait()
 	return err
+}
+
+func (p *Port) listen() {
+	if listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(p.addr)); err == nil {
+		p.listening.Store(true)
+		context.AfterFunc(p.ctx, func() { listener.Close() })
+		p.running.Go(func() { p.accept(listener) })
+	}
 }
 
 func (p *Port) accept(listener *net.TCPListener) {

@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/replay"
 	"umbra/internal/net/wire"
 )
 
@@ -38,11 +39,11 @@ type answer struct {
 type keys struct {
 	// These belong to the lane's sealer, which may run on another goroutine.
 	out  cipher.AEAD
-	sent replayFilter
+	sent replay.Filter
 
 	// These are under Endpoint.opening.
 	in       cipher.AEAD
-	received replayFilter
+	received replay.Filter
 	nonce    nonce
 }
 
@@ -87,10 +88,10 @@ func (n *nonce) of(number uint32) []byte {
 // claim reports whether number may be sealed, and uses it up. A repeated nonce
 // would give the key away, so that is ruled out here whatever the node does.
 func (k *keys) claim(number uint32) bool {
-	if !k.sent.fresh(uint64(number)) {
+	if !k.sent.Fresh(uint64(number)) {
 		return false
 	}
-	k.sent.accept(uint64(number))
+	k.sent.Accept(uint64(number))
 	return true
 }
 
@@ -99,14 +100,14 @@ func (k *keys) open(datagram []byte, low uint16) (number uint32, ok bool) {
 	if k == nil {
 		return 0, false
 	}
-	number = wire.FullNumber(uint32(k.received.next), low)
-	if !k.received.fresh(uint64(number)) {
+	number = wire.FullNumber(uint32(k.received.Next()), low)
+	if !k.received.Fresh(uint64(number)) {
 		return 0, false
 	}
 	header, body := datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
 	if _, err := k.in.Open(body[:0], k.nonce.of(number), body, header); err != nil {
 		return 0, false
 	}
-	k.received.accept(uint64(number))
+	k.received.Accept(uint64(number))
 	return number, true
 }

@@ -29,10 +29,12 @@ const (
 	abortChunk        = 6
 	cookieEchoChunk   = 10
 	cookieAckChunk    = 11
+	resetChunk        = 130 // RFC 6525
 	forwardChunk      = 192 // RFC 3758
 
 	// A data chunk's flags.
 	lastPart, firstPart, unordered = 1, 2, 4
+	ackAtOnce                      = 8  // RFC 7053
 	binaryMessage                  = 53 // RFC 8831
 
 	// channelPrefix is what stands before a datagram in its record.
@@ -56,6 +58,8 @@ type channel struct {
 	heard   uint32 // the highest number that has come
 	// parts is the start of a message that the browser has split, up to the chunk with the number heard.
 	parts []byte
+	// stream, if not nil, makes the channel a reliable one, and takes its data and acknowledgements.
+	stream *stream
 }
 
 func newChannel(r *records) *channel {
@@ -113,11 +117,16 @@ func (c *channel) split(data []byte, room func(size int) []byte) {
 
 func (c *channel) sealPart(record []byte, size int, flags byte) {
 	c.sent++
+	c.sealData(record, size, unordered|flags, c.sent, 0)
+}
+
+// sealData completes a record that has a data chunk's bytes in place. message is that one's place in the stream.
+func (c *channel) sealData(record []byte, size int, flags byte, number uint32, message uint16) {
 	chunk := record[recordPrefix+sctpHeaderSize : len(record)-recordTagSize]
-	chunk[0], chunk[1] = dataChunk, unordered|flags
+	chunk[0], chunk[1] = dataChunk, flags
 	binary.BigEndian.PutUint16(chunk[2:], uint16(dataHeaderSize+size))
-	binary.BigEndian.PutUint32(chunk[4:], c.sent)
-	binary.BigEndian.PutUint64(chunk[8:], binaryMessage) // after zeros for the stream and the place in it
+	binary.BigEndian.PutUint32(chunk[4:], number)
+	binary.BigEndian.PutUint64(chunk[8:], uint64(message)<<32|binaryMessage) // after zeros for the stream
 	clear(chunk[dataHeaderSize+size:])
 	c.sealPacket(record)
 }
@@ -155,7 +164,19 @@ func (c *channel) receive(record []byte) (o outcome) {
 		}
 		kind, flags, body := rest[0], rest[1], rest[chunkHeaderSize:size:size]
 		rest = rest[min(padded(size), len(rest)):]
-		switch {
+		switch reliable := c.stream != nil; {
+		case reliable && kind == dataChunk && size > dataHeaderSize:
+			if binary.BigEndian.Uint32(body) == c.heard+1 && c.stream.onData(body[dataHeaderSize-chunkHeaderSize:]) {
+				c.heard++
+			}
+			acknowledge = true
+		case reliable && kind == sackChunk && size >= dataHeaderSize:
+			c.stream.onSack(body)
+		case reliable && kind == cookieEchoChunk:
+			answer = appendChunk(answer, cookieAckChunk)
+			c.stream.onOpen()
+		case reliable && kind == resetChunk: // the browser closes the channel
+			o.closed = true
 		case kind == dataChunk && size > dataHeaderSize:
 			if message := c.onData(flags, body); message != nil {
 				o.messages = append(o.messages, message)
@@ -177,8 +198,8 @@ func (c *channel) receive(record []byte) (o outcome) {
 			o.closed = true
 		}
 	}
-	if acknowledge { // of everything, also of what was lost, so the browser never slows down
-		answer = appendChunk(answer, sackChunk, c.heard, window, 0)
+	if acknowledge { // on an unreliable channel also of what was lost, so the browser never slows down
+		answer = appendChunk(answer, sackChunk, c.heard, c.window(), 0)
 	}
 	if answer != nil {
 		o.answer = make([]byte, recordPrefix+sctpHeaderSize+len(answer)+recordTagSize)
@@ -186,6 +207,13 @@ func (c *channel) receive(record []byte) (o outcome) {
 		c.sealPacket(o.answer)
 	}
 	return o
+}
+
+func (c *channel) window() uint32 {
+	if c.stream != nil {
+		return uint32(maxUnread - c.stream.unread.Len())
+	}
+	return window
 }
 
 func appendChunk(to []byte, kind byte, words ...uint32) []byte {
@@ -207,6 +235,9 @@ func (c *channel) onInit(answer, body []byte) []byte {
 	)
 	if tag := binary.BigEndian.Uint32(body); tag != c.tag {
 		c.tag, c.heard = tag, binary.BigEndian.Uint32(body[12:])-1
+	}
+	if c.stream != nil {
+		return appendChunk(answer, initAckChunk, c.first, c.window(), streams, c.first, cookie, c.first, extensions+1, forwardChunk<<24|resetChunk<<16, forwarding)
 	}
 	return appendChunk(answer, initAckChunk, c.first, window, streams, c.first, cookie, c.first, extensions, forwardChunk<<24, forwarding)
 }

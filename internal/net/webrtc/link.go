@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pion/transport/v5/packetio"
-
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
@@ -40,8 +38,7 @@ type link struct {
 	keyed   atomic.Bool // set after the next two, of which RTP is used for sending if it is there
 	rtp     *rtpSession
 	channel *channel
-	carries atomic.Bool      // the browser can take datagrams
-	inbox   *packetio.Buffer // a reliable channel's packets; set before proven
+	carries atomic.Bool // the browser can take datagrams
 
 	// Sweeps since the browser was heard, and since it was sent part of the stream.
 	unheard, unstreamed atomic.Int32
@@ -84,8 +81,7 @@ func (l *link) write(path datagram.Path, data []byte) {
 // establish ends the handshake.
 func (l *link) establish() {
 	if l.mode == reliable {
-		l.inbox = packetio.NewBuffer()
-		l.inbox.SetLimitSize(maxInboxBytes)
+		l.channel.stream = newStream(l)
 	}
 	l.proven.Store(true)
 	l.handshake.Store(nil)
@@ -93,7 +89,7 @@ func (l *link) establish() {
 	case rtpOnly:
 		l.carries.Store(true)
 	case reliable:
-		l.server.running.Go(l.runStream)
+		l.server.running.Go(l.channel.stream.run)
 	}
 }
 
@@ -106,8 +102,6 @@ func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagra
 	var o outcome
 	switch {
 	case !l.proven.Load():
-	case l.mode == reliable:
-		o.closed = l.takeForStream(d.Data)
 	case !isRTP(d.Data):
 		o = l.channel.receive(d.Data)
 	case l.mode == rtpOnly:

@@ -39,6 +39,7 @@ type Server struct {
 	links    table
 	running  sync.WaitGroup
 	overhead atomic.Int64
+	outboxes sync.Pool // for streams
 	started  time.Time
 	// handshakeRate is the unit.Rate that handshakes may use.
 	handshakeRate atomic.Int64

@@ -182,6 +182,7 @@ type Hello struct {
 	Tips     [2]unit.Instant // by picture: when the newest slice that the sender has was signed
 	Sound    bool            // a picture reaches the sender in good time
 	SlowLine bool            // the head has found the line too slow for the full picture
+	Unproven bool            // goes with SlowLine: the head's sender or its computer may be the cause
 	Downlink unit.Rate       // what the head has found the line to carry, or zero if it has not been full
 
 	// Keeps says that the sender wants to stay in touch, because the receiver is its parent's heir.
@@ -206,7 +207,11 @@ type Hello struct {
 func (m *Hello) code(c *coder) {
 	m.Door.code(c)
 	list(c, &m.Path, MaxIndoorDepth+1, func(tag *identity.Tag, c *coder) { u32(c, tag) })
-	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound, &m.SlowLine, &m.Keeps, &m.Asks, &m.Grants, &m.Move} {
+	for _, flag := range [...]*bool{&m.Greets, &m.Flowing[0], &m.Flowing[1], &m.Sound} {
+		c.flag(flag)
+	}
+	c.twoFlags(&m.SlowLine, &m.Unproven)
+	for _, flag := range [...]*bool{&m.Keeps, &m.Asks, &m.Grants, &m.Move} {
 		c.flag(flag)
 	}
 	u16(c, &m.Size)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
@@ -29,6 +30,30 @@ type Bulletin struct {
 	Late     bool             // a viewer is falling behind while room is short, so no joiner starts to play unless it brings room
 	// EndUnsure says that the other origin has not confirmed the end, or does not answer. The show may be on air there.
 	EndUnsure bool
+	// Apart says that the broadcast has another origin, which this one has not heard for a moment. The show may have been ended there.
+	Apart bool
+	// Needy is Late for a crowd: many viewers of these classes have found no place, so the relays that they can reach take only joiners that bring room.
+	Needy ReachClasses
+	// Delay is how late a crowd is on average, in steps of DelayStep. It is zero while that is as usual.
+	Delay time.Duration
+}
+
+// DelayStep is the unit of Bulletin.Delay, which has six bits.
+const DelayStep = 100 * time.Millisecond
+
+// codeEndAndDelay codes Ended, EndUnsure and Delay in one byte.
+func (m *Bulletin) codeEndAndDelay(c *coder) {
+	const ended, unsure, delayShift = 1, 2, 2
+	b := uint8(m.Delay/DelayStep) << delayShift
+	if m.Ended {
+		b |= ended
+	}
+	if m.EndUnsure {
+		b |= unsure
+	}
+	if u8(c, &b); c.mode == reading {
+		m.Ended, m.EndUnsure, m.Delay = b&ended != 0, b&unsure != 0, time.Duration(b>>delayShift)*DelayStep
+	}
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -36,31 +61,16 @@ func (m *Bulletin) fields(c *coder) {
 	u64(c, &m.Time)
 	u32(c, &m.Audience)
 	u32(c, &m.Room)
-	u8(c, &m.Tight)
-	m.codeEnd(c)
+	c.flagAndClasses(&m.Apart, &m.Tight)
+	m.codeEndAndDelay(c)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u32(c, &m.Watching)
 	u8(c, &m.Short)
 	u8(c, &m.Full)
 	u8(c, &m.Scarce)
-	c.flag(&m.Late)
+	c.flagAndClasses(&m.Late, &m.Needy)
 	u8(c, &m.Surplus)
 	u8(c, &m.Enough)
-}
-
-// codeEnd codes Ended and EndUnsure in one byte.
-func (m *Bulletin) codeEnd(c *coder) {
-	const ended, unsure = 1, 2
-	var end uint8
-	if m.Ended {
-		end = ended
-	}
-	if m.EndUnsure {
-		end |= unsure
-	}
-	if u8(c, &end); c.mode == reading {
-		m.Ended, m.EndUnsure = end&ended != 0, end&unsure != 0
-	}
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

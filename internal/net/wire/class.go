@@ -70,3 +70,14 @@ func (m *ClassTotals) code(c *coder) {
 	c.count(&m.Room)
 	c.count(&m.Free)
 }
+
+// flagAndClasses codes both in one byte, which is that of flag if the set is empty.
+func (c *coder) flagAndClasses(flag *bool, set *ReachClasses) {
+	b := uint8(*set) << 1
+	if *flag {
+		b |= 1
+	}
+	if u8(c, &b); c.mode == reading {
+		*flag, *set = b&1 != 0, ReachClasses(b>>1)&AllClasses
+	}
+}

@@ -61,6 +61,10 @@ const (
 	kindStampRequest
 	kindStamp
 	kindOpenings
+	kindAskPast
+	kindPastReply
+	kindPastOffers
+	kindHollow
 
 	firstSealed = kindPulse
 )
@@ -91,6 +95,8 @@ var makers = map[kind]func() Message{
 	kindOpenings: fresh[Openings],
 	kindIndoors:  fresh[Indoors],
 	kindRoster:   fresh[Roster],
+
+	kindAskPast: fresh[AskPast], kindPastReply: fresh[PastReply], kindPastOffers: fresh[PastOffers], kindHollow: fresh[Hollow],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

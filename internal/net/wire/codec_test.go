@@ -64,6 +64,9 @@ func (f filler) fill(v reflect.Value) {
 		if m, ok := v.Addr().Interface().(*SignedBulletin); ok {
 			f.mend(m)
 		}
+		if m, ok := v.Addr().Interface().(*Bulletin); ok {
+			m.Tight, m.Needy, m.Delay = m.Tight&AllClasses, m.Needy&AllClasses, time.Duration(f.IntN(64))*DelayStep
+		}
 		if m, ok := v.Addr().Interface().(*Picture); ok {
 			m.Unaccounted %= MostUnaccounted + 1
 		}
@@ -125,9 +128,10 @@ func (f filler) packet(k kind) *Packet {
 	f.fill(reflect.ValueOf(p.Msg).Elem())
 	switch m := p.Msg.(type) { // some fields decide which others are sent
 	case *Ask:
-		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
+		m.Version, m.Purpose, m.Late, m.Needy = Version, m.Purpose%ToBeCounted, false, 0
 		for i := range m.Batches {
-			m.Batches[i].Devices, m.Batches[i].Gateways, m.Batches[i].Retold = Devices{}, 0, 0
+			m.Batches[i].Devices, m.Batches[i].Gateways, m.Batches[i].Retold, m.Batches[i].Given = Devices{}, 0, 0, Given{}
+			m.Batches[i].Came, m.Batches[i].Hollow = 0, 0
 		}
 	case *Welcome:
 		m.Small |= 1
@@ -317,4 +321,12 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%v\n first %+v\nsecond %+v", err, first, second)
 		}
 	})
+}
+
+func TestAViewerInNeedTellsItsClass(t *testing.T) {
+	sent := &Packet{Msg: &Ask{Version: Version, Purpose: ToBeCounted, Needy: StrictIPv4.Set()}}
+	var got Packet
+	if err := got.Decode(sent.Append(nil)); err != nil || !reflect.DeepEqual(got.Msg, sent.Msg) {
+		t.Errorf("%+v came back as %+v: %v", sent.Msg, got.Msg, err)
+	}
 }

@@ -152,6 +152,20 @@ func (c *coder) flag(v *bool) {
 	}
 }
 
+// twoFlags codes them in one byte, which is that of flag if the second is false.
+func (c *coder) twoFlags(first, second *bool) {
+	var b uint8
+	if *first {
+		b = 1
+	}
+	if *second {
+		b |= 2
+	}
+	if u8(c, &b); c.mode == reading {
+		*first, *second = b&1 != 0, b&2 != 0
+	}
+}
+
 func (c *coder) id(id *identity.ID) {
 	u64(c, &id.Name)
 	u64(c, &id.Rest)

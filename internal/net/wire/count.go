@@ -47,6 +47,22 @@ func (m *Devices) code(c *coder) {
 	c.count(&m.Phones)
 }
 
+// Given is what phones pass on.
+type Given struct {
+	Givers uint32 // the phones that have children
+	Fed    uint32 // those children, in either picture
+	Sent   uint32 // since each phone's last count, in GivenSteps
+}
+
+// GivenStep is the number of bytes that one of Given.Sent stands for.
+const GivenStep = 64_000
+
+func (m *Given) code(c *coder) {
+	c.count(&m.Givers)
+	c.count(&m.Fed)
+	c.count(&m.Sent)
+}
+
 // LagStep is the unit in which a Picture's lags travel.
 const LagStep = 10 * time.Millisecond
 
@@ -60,6 +76,12 @@ type Tally struct {
 	Devices
 	// Gateways counts the relays that serve HLS, whose own audience nobody can count. It travels as Devices do.
 	Gateways uint32
+	// Given travels as Devices do.
+	Given
+	// Came are those who watch the small picture, and did not at their last count. It travels as Devices do.
+	Came uint32
+	// Hollow are those of Watching who have lent their slots to the past, and so get no bridge. It travels as Devices do.
+	Hollow uint32
 }
 
 func (m *Tally) code(c *coder) {
@@ -90,7 +112,10 @@ func (*Count) kind() kind { return kindCount }
 func (m *Count) code(c *coder) {
 	u32(c, &m.Complete)
 	list(c, &m.Tallies, MaxTallies, (*Tally).code)
-	hasRetold := c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Retold > 0 })
+	hasHollow := c.mode == reading || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Hollow > 0 })
+	hasCame := hasHollow || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Came > 0 })
+	hasGiven := hasCame || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Given != Given{} })
+	hasRetold := hasGiven || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Retold > 0 })
 	hasGateways := hasRetold || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Gateways > 0 })
 	if hasGateways || slices.ContainsFunc(m.Tallies, func(t Tally) bool { return t.Devices != Devices{} }) {
 		for i := range min(len(m.Tallies), MaxTallies) {
@@ -105,6 +130,21 @@ func (m *Count) code(c *coder) {
 	if hasRetold {
 		for i := range min(len(m.Tallies), MaxTallies) {
 			c.count(&m.Tallies[i].Retold)
+		}
+	}
+	if hasGiven {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			m.Tallies[i].Given.code(c)
+		}
+	}
+	if hasCame {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			c.count(&m.Tallies[i].Came)
+		}
+	}
+	if hasHollow {
+		for i := range min(len(m.Tallies), MaxTallies) {
+			c.count(&m.Tallies[i].Hollow)
 		}
 	}
 }

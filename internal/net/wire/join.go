@@ -62,6 +62,8 @@ type Ask struct {
 	Failed    []identity.Tag // the tags of relays whose permits did not work
 	Audience  uint32         // as the asker last heard it, which tells an origin that has restarted how many to wait for
 	Process   uint8          // the same in all of one process's questions, so that a repeated one is not taken for another joiner
+	// Needy, with the purpose ToBeCounted, has the class of a viewer in a crowd that has found no place.
+	Needy ReachClasses
 	// Answered is how long ago this origin last answered the asker, or zero if it has not for a minute. That shows whether its answers get out.
 	Answered time.Duration
 	// Played is the asker's last chunk. It tells an origin that has lost its disk how far gateways have counted.
@@ -96,7 +98,7 @@ func (m *Ask) code(c *coder) {
 	optional(c, &m.Waiter, (*Waiter).code)
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	if m.Purpose == ToBeCounted {
-		c.flag(&m.Late)
+		c.flagAndClasses(&m.Late, &m.Needy)
 		if c.mode == reading || m.Broadcast != 0 {
 			u32(c, &m.Broadcast)
 		}

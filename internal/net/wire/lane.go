@@ -92,12 +92,17 @@ func (m *Report) code(c *coder) {
 type Bye struct {
 	Failed bool // the sender was a child, and left because it was not being fed
 	Swap   bool // the sender was a child, and the peer whose place it took will come for its slot
+	// Away, unless it is zero, says that the sender was a child, and may be back for its slot within this time.
+	Away time.Duration
 }
 
 func (*Bye) kind() kind { return kindBye }
 func (m *Bye) code(c *coder) {
 	c.flag(&m.Failed)
 	c.flag(&m.Swap)
+	if m.Away != 0 || c.mode == reading {
+		c.seconds(&m.Away)
+	}
 }
 
 // Probe is one full-size datagram of a round that measures the sender's upload.

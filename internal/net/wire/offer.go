@@ -46,6 +46,10 @@ const (
 	AcceptsTCP
 	// Booked says that the peer takes no further standbys or rendezvous clients for now. Being refused would cost a browser, and the peer, a handshake.
 	Booked
+	// FeedsLeaves says that the peer is a phone, which takes no child that is a Branch.
+	FeedsLeaves
+	// Branch says that the peer has children in this picture's tree, or wants a place in which it can take some.
+	Branch
 )
 
 // Has reports whether the set includes the given features.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"net/netip"
 	"time"
 )
@@ -92,16 +93,17 @@ const MaxCount = 1 << 22
 
 // Totals are figures for a whole subtree.
 type Totals struct {
-	Size     uint32 // peers
-	Slots    uint32 // at the usual fill
-	Safe     uint32 // slots when room is short
-	Behind   uint32 // peers that report that they are behind
-	Depths   uint32 // sum of the peers' depths
-	MaxDepth uint8
-	LagSum   time.Duration // of the peers' newest chunks
-	MaxLag   time.Duration
-	Widest   uint32 // the most children that one viewer has
-	Classes  ByClass[ClassTotals]
+	Size        uint32 // peers
+	Slots       uint32 // at the usual fill
+	Safe        uint32 // slots when room is short
+	Behind      uint32 // peers that report that they are behind
+	Depths      uint32 // sum of the peers' depths
+	MaxDepth    uint8
+	LagSum      time.Duration // of the peers' newest chunks
+	MaxLag      time.Duration
+	Widest      uint32 // the most children that one viewer has
+	Classes     ByClass[ClassTotals]
+	BelowPhones uint16 // peers whose parent is one; it stops at the most that fits, as the reserve does
 }
 
 // Add adds a child's figures.
@@ -113,6 +115,7 @@ func (m *Totals) Add(child *Totals) {
 	add(&m.Behind, min(child.Behind, child.Size))
 	m.Depths, m.MaxDepth = m.Depths+child.Depths, max(m.MaxDepth, child.MaxDepth)
 	m.LagSum, m.MaxLag = m.LagSum+child.LagSum, max(m.MaxLag, child.MaxLag)
+	m.BelowPhones = uint16(min(uint32(m.BelowPhones)+min(uint32(child.BelowPhones), child.Size-1), math.MaxUint16))
 	m.Widest = max(m.Widest, min(child.Widest, child.Size-1))
 	for class := range ReachClassCount {
 		sum, more := &m.Classes[class], &child.Classes[class]
@@ -138,7 +141,7 @@ type Summary struct {
 }
 
 // reportReserve is the most that a sealed Report takes beside its Summary.
-var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks), Want: Want{Held: make(Held, MaxHeld/8)}}}).Size() - IPOverhead
+var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks), Want: Want{Held: make(Held, MaxHeld/8), From: 1}}}).Size() - IPOverhead
 
 // FreeRoom returns the bytes that are left for Free, as Offer.Size counts them. It leaves room for Entries that are added later.
 func (m *Summary) FreeRoom() int {
@@ -170,6 +173,9 @@ func (m *Totals) code(c *coder) {
 		c.millis(&m.MaxLag)
 		c.count(&m.Widest)
 		m.Classes.code(c, (*ClassTotals).code)
+		if m.BelowPhones != 0 || c.mode == reading { // a tree without them pays nothing for it
+			u16(c, &m.BelowPhones)
+		}
 	})
 }
 

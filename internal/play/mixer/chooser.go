@@ -17,6 +17,8 @@ const mostHeld = 2
 type Pick struct {
 	*chunk.Chunk
 	Picture chunk.Picture
+	// AfterEnd says that the broadcast has been ended since the pick before.
+	AfterEnd bool
 }
 
 // precedes reports whether next is a later second. After a takeover, a higher number may repeat one of the other picture.
@@ -44,6 +46,7 @@ type Chooser struct {
 	shown     Pick // the last that a decoder can show, which is not so from a gap to the next full keyframe
 	smallLive bool
 	paused    bool   // the source has been idle since the last pick
+	ended     bool   // and so for the end of the broadcast
 	held      []Pick // full chunks, from a keyframe on
 	picked    []Pick // by the present call
 }
@@ -51,7 +54,7 @@ type Chooser struct {
 // Chunk takes a chunk of either picture, and returns what to show next.
 func (c *Chooser) Chunk(picture chunk.Picture, played *chunk.Chunk) []Pick {
 	c.picked = c.picked[:0]
-	next := Pick{played, picture}
+	next := Pick{Chunk: played, Picture: picture}
 	if picture == chunk.Small && c.held != nil && next.Seq >= c.held[0].Seq {
 		c.release()
 	}
@@ -70,6 +73,7 @@ func (c *Chooser) Chunk(picture chunk.Picture, played *chunk.Chunk) []Pick {
 func (c *Chooser) State(picture chunk.Picture, state playout.State) []Pick {
 	c.picked = c.picked[:0]
 	c.paused = c.paused || state == playout.SourceIdle
+	c.ended = c.ended || state == playout.Ended
 	if picture == chunk.Small {
 		c.smallLive = state == playout.Live
 	}
@@ -95,6 +99,10 @@ func (c *Chooser) pick(next Pick) {
 	c.Interval = 0
 	if c.last.Chunk != nil && next.Seq == c.last.Seq+1 && !c.paused {
 		c.Interval = next.Time.Sub(c.last.Time)
+	}
+	// The last chunks before an end may come after word of it.
+	if c.ended && c.last.Chunk != nil && next.Seq != c.last.Seq+1 {
+		next.AfterEnd, c.ended = true, false
 	}
 	c.last, c.paused, c.picked = next, false, append(c.picked, next)
 

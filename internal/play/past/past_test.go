@@ -20,6 +20,8 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
+const fileChunks = ViewerSeconds / filesPerStore
+
 var key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func pick(place, size int) mixer.Pick {
@@ -42,7 +44,7 @@ func TestTheLastQuarterOfAnHourComesBackAsTheOriginSignedIt(t *testing.T) {
 	s := newStore(t)
 	for place := 1; place <= 2000; place++ {
 		s.keep(pick(place, 100))
-		if n := len(s.Seconds()); n < min(place, keptChunks) || n > keptChunks+fileChunks {
+		if n := len(s.Seconds()); n < min(place, ViewerSeconds) || n > ViewerSeconds+fileChunks {
 			t.Fatalf("after %d chunks, %d are kept", place, n)
 		}
 	}
@@ -149,7 +151,7 @@ func TestTheStoresMemoryDoesNotGrowWithItsChunks(t *testing.T) {
 		return int64(m.HeapAlloc)
 	}
 	s, before := newStore(t), inUse()
-	for place := range keptChunks + 100 {
+	for place := range ViewerSeconds + 100 {
 		s.keep(pick(place, 20_000))
 	}
 	if grown := inUse() - before; grown > 1e6 || s.bytes < 18e6 {

@@ -11,6 +11,7 @@ import (
 
 	"umbra/internal/play"
 	"umbra/internal/play/feed"
+	"umbra/internal/play/mixer"
 	"umbra/internal/stream/chunk"
 )
 
@@ -34,9 +35,11 @@ type Archive interface {
 type Server struct {
 	Store   *Store
 	Archive Archive
+	Peers   Peers
 
-	mu    sync.Mutex
-	pages []*page // the one that asked last comes last
+	mu      sync.Mutex
+	pages   []*page // the one that asked last comes last
+	fetched []mixer.Pick
 }
 
 type page struct {
@@ -45,20 +48,22 @@ type page struct {
 	forget *time.Timer
 }
 
-// Register adds /past/played and /past/archived, which list seconds, and below each the segment of a chunk's number.
+// Register adds /past/played and /past/archived, which list seconds, and /past/fetched, which gets one from other peers.
+// Below each is the segment of a chunk's number. /past/bytes has a played or fetched chunk as it is.
 func (s *Server) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET /past/played", func(w http.ResponseWriter, _ *http.Request) {
 		s.Store.Start() // the page may have been opened before this process began
 		serveList(w, s.Store.Seconds())
 	})
+	mux.HandleFunc("GET /past/fetched", s.fetch)
+	mux.HandleFunc("GET /past/fetched/{seq}", s.segments(s.readFetched))
+	mux.HandleFunc("GET /past/bytes/{seq}", s.serveBytes)
+	mux.HandleFunc("GET /past/return", func(w http.ResponseWriter, _ *http.Request) {
+		s.Peers.Stop()
+		begin(w, "text/plain")
+	})
 	mux.HandleFunc("GET /past/archived", s.listArchived)
-	mux.HandleFunc("GET /past/played/{seq}", s.segments(func(_ *http.Request, picture chunk.Picture, seq uint64) ([]byte, error) {
-		c, err := s.Store.Read(picture, seq)
-		if err != nil {
-			return nil, err
-		}
-		return c.Parts[0], nil
-	}))
+	mux.HandleFunc("GET /past/played/{seq}", s.segments(s.readPlayed))
 	mux.HandleFunc("GET /past/archived/{seq}", s.segments(func(r *http.Request, _ chunk.Picture, seq uint64) ([]byte, error) {
 		return s.Archive.Chunk(r, seq)
 	}))
@@ -72,9 +77,36 @@ func (s *Server) listArchived(w http.ResponseWriter, r *http.Request) {
 	}
 	seconds := make([]Second, len(entries))
 	for i, e := range entries {
-		seconds[i] = Second{Seq: e.Seq, TimeMS: e.Time.UnixMilli(), Keyframe: e.Keyframe}
+		seconds[i] = Second{Seq: e.Seq, TimeMS: e.Time.UnixMilli(), Keyframe: e.Keyframe, AfterEnd: e.AfterEnd, MaybeOffAir: e.MaybeOffAir}
 	}
 	serveList(w, seconds)
+}
+
+func (s *Server) serveBytes(w http.ResponseWriter, r *http.Request) {
+	var picture chunk.Picture
+	seq, err := strconv.ParseUint(r.PathValue("seq"), 10, 64)
+	if err != nil || picture.UnmarshalText([]byte(r.URL.Query().Get("picture"))) != nil {
+		http.Error(w, "Ask for a chunk's number, with picture=full or small.", http.StatusBadRequest)
+		return
+	}
+	data, err := s.readFetched(r, picture, seq)
+	if err != nil {
+		data, err = s.readPlayed(r, picture, seq)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	begin(w, "application/octet-stream")
+	w.Write(data)
+}
+
+func (s *Server) readPlayed(_ *http.Request, picture chunk.Picture, seq uint64) ([]byte, error) {
+	c, err := s.Store.Read(picture, seq)
+	if err != nil {
+		return nil, err
+	}
+	return c.Parts[0], nil
 }
 
 func serveList(w http.ResponseWriter, seconds []Second) {

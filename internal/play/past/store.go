@@ -1,4 +1,5 @@
-// Package past keeps what a viewer has played, and serves its page any second of the show: from that store, or else from the archive.
+// Package past keeps what a viewer has played, and serves its page any second of the show: from that store, from other peers, or from the archive.
+// It also reads what is kept for the peers that ask this one.
 package past
 
 import (
@@ -16,14 +17,19 @@ import (
 )
 
 const (
-	// The store keeps the last keptChunks that were played, which are 15 minutes, within keptBytes.
-	keptChunks = 900
-	keptBytes  = 1e9
+	// A viewer's store keeps the last ViewerSeconds that were played, which are 15 minutes, within viewerBytes.
+	ViewerSeconds = 900
+	viewerBytes   = 1e9
+	// Its companion has as many chunks, within companionBytes.
+	companionBytes = 250e6
+	// A server's keeps the last ServerSeconds of both pictures, which are 8 hours, within serverBytes.
+	ServerSeconds = 8 * 3600
+	serverBytes   = 10e9
 	// leftFree is the room on the drive that the store leaves to others, such as the archive. It shrinks for them.
 	leftFree = 500e6
-	// The store lets go of a whole file at a time. One holds up to this much.
-	fileChunks = 30
-	fileBytes  = 32e6
+	// The store lets go of a whole file at a time. One holds up to a share of its chunks, and fileBytes.
+	filesPerStore = 30
+	fileBytes     = 32e6
 	// The newest queuedChunks wait in memory for Start, or for a slow disk. Older ones are not kept, so the live picture never waits.
 	// They are those that play.Hub holds anyway, among which a page's picture begins.
 	queuedChunks = 10
@@ -38,6 +44,14 @@ type Second struct {
 	Picture  chunk.Picture `json:"picture"`
 	TimeMS   int64         `json:"timeMs"`
 	Keyframe bool          `json:"keyframe"`
+	// AfterEnd says that the broadcast was ended between the second before and this one.
+	AfterEnd bool `json:"afterEnd,omitempty"`
+	// MaybeOffAir says that nobody knows whether the broadcast was on air.
+	MaybeOffAir bool `json:"maybeOffAir,omitempty"`
+}
+
+func secondOf(pick mixer.Pick) Second {
+	return Second{Seq: pick.Seq, Picture: pick.Picture, TimeMS: time.Duration(pick.Time).Milliseconds(), Keyframe: pick.Flags&chunk.Keyframe != 0, AfterEnd: pick.AfterEnd}
 }
 
 // kept is where a chunk's bytes lie, and all else that makes it a signed chunk again.
@@ -45,6 +59,7 @@ type kept struct {
 	Second
 	header chunk.Header
 	sig    [64]byte
+	entry  string
 	file   *scratch
 	offset int64
 }
@@ -52,13 +67,15 @@ type kept struct {
 // Store keeps the chunks that a player got, in either picture, from Start until the process ends.
 // Chunk and State must be called from one goroutine. The other methods are safe for concurrent use.
 type Store struct {
-	folder  string
-	free    func() int64
-	chooser mixer.Chooser
-	queue   chan mixer.Pick
-	start   sync.Once
-	started chan struct{}
-	newest  *scratch // the file that takes the next chunk, or nil
+	folder     string
+	free       func() int64
+	mostChunks int
+	mostBytes  int64
+	chooser    mixer.Chooser
+	queue      chan mixer.Pick
+	start      *sync.Once
+	started    chan struct{}
+	newest     *scratch // the file that takes the next chunk, or nil
 
 	mu    sync.Mutex
 	kept  []kept
@@ -67,12 +84,44 @@ type Store struct {
 
 // NewStore returns a store that keeps its files in folder.
 func NewStore(folder string) *Store {
-	return &Store{folder: folder, queue: make(chan mixer.Pick, queuedChunks), started: make(chan struct{}), free: func() int64 {
+	s := &Store{folder: folder, mostChunks: ViewerSeconds, mostBytes: viewerBytes, queue: make(chan mixer.Pick, queuedChunks), start: new(sync.Once), started: make(chan struct{})}
+	s.free = func() int64 {
 		if _, free, err := drive.Bytes(folder); err == nil {
 			return free
 		}
-		return leftFree + keptBytes
-	}}
+		return leftFree + serverBytes
+	}
+	return s
+}
+
+// NewServerStore returns a store for the whole show in both pictures. It has started.
+func NewServerStore(folder string) *Store {
+	s := NewStore(folder)
+	s.mostChunks, s.mostBytes, s.queue = ServerSeconds*int(chunk.Pictures), serverBytes, make(chan mixer.Pick, 2*queuedChunks)
+	s.Start()
+	return s
+}
+
+// Companion returns a second store that starts with this one, for chunks that the viewer passes on and does not play live.
+func (s *Store) Companion() *Store {
+	c := NewStore(s.folder)
+	c.mostBytes, c.start, c.started = companionBytes, s.start, s.started
+	return c
+}
+
+// Add takes a chunk as it is. It stands in the place of Chunk and State, and must be called from one goroutine at a time.
+func (s *Store) Add(picture chunk.Picture, c *chunk.Chunk) {
+	s.enqueue([]mixer.Pick{{Chunk: c, Picture: picture}})
+}
+
+// Started reports whether Start has been called.
+func (s *Store) Started() bool {
+	select {
+	case <-s.started:
+		return true
+	default:
+		return false
+	}
 }
 
 // Start says that there is somebody who can go back. Until the first call, the store leaves the disk alone.
@@ -94,7 +143,7 @@ func (s *Store) State(picture chunk.Picture, state playout.State) {
 
 func (s *Store) enqueue(picks []mixer.Pick) {
 	for _, pick := range picks {
-		if len(s.queue) == queuedChunks {
+		if len(s.queue) == cap(s.queue) {
 			select {
 			case <-s.queue:
 			default:
@@ -141,7 +190,7 @@ func (s *Store) keep(pick mixer.Pick) {
 			return
 		}
 	}
-	if f := s.newest; f == nil || f.chunks == fileChunks || f.size+size > fileBytes {
+	if f := s.newest; f == nil || f.chunks == s.fileChunks() || f.size+size > fileBytes {
 		if s.newest, _ = newScratch(s.folder); s.newest == nil {
 			return
 		}
@@ -154,16 +203,17 @@ func (s *Store) keep(pick mixer.Pick) {
 		s.newest = nil
 		return
 	}
-	second := Second{pick.Seq, pick.Picture, time.Duration(pick.Time).Milliseconds(), pick.Flags&chunk.Keyframe != 0}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.kept, s.bytes = append(s.kept, kept{second, pick.Header, pick.Sig, s.newest, offset}), s.bytes+size
+	s.kept, s.bytes = append(s.kept, kept{secondOf(pick), pick.Header, pick.Sig, pick.Entry, s.newest, offset}), s.bytes+size
 }
+
+func (s *Store) fileChunks() int { return s.mostChunks / filesPerStore }
 
 func (s *Store) exceedsBoundsWith(size int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.kept) >= keptChunks+fileChunks || s.bytes+size > keptBytes
+	return len(s.kept) >= s.mostChunks+s.fileChunks() || s.bytes+size > s.mostBytes
 }
 
 // dropOldestFile reports whether there was one.
@@ -194,10 +244,26 @@ func (s *Store) Seconds() []Second {
 	return seconds
 }
 
+// oldest returns the lowest number of a picture that is kept. With none, it is above all numbers.
+func (s *Store) oldest(picture chunk.Picture) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	oldest := ^uint64(0)
+	for i := range s.kept {
+		if k := &s.kept[i]; k.Picture == picture {
+			oldest = min(oldest, k.Seq)
+		}
+	}
+	return oldest
+}
+
 // Read returns a chunk as the origin signed it. One that the disk has damaged is not kept.
 func (s *Store) Read(picture chunk.Picture, seq uint64) (*chunk.Chunk, error) {
 	s.mu.Lock()
-	i := slices.IndexFunc(s.kept, func(k kept) bool { return k.Seq == seq && k.Picture == picture })
+	i := len(s.kept) - 1 // a server has tens of thousands, and most who ask want a recent one
+	for i >= 0 && (s.kept[i].Seq != seq || s.kept[i].Picture != picture) {
+		i--
+	}
 	if i < 0 {
 		s.mu.Unlock()
 		return nil, ErrNotKept
@@ -208,5 +274,5 @@ func (s *Store) Read(picture chunk.Picture, seq uint64) (*chunk.Chunk, error) {
 	if _, err := k.file.ReadAt(data, k.offset); err != nil || sha256.Sum256(data) != k.header.Hash {
 		return nil, ErrNotKept
 	}
-	return &chunk.Chunk{Header: k.header, Sig: k.sig, Parts: [][]byte{data}}, nil
+	return &chunk.Chunk{Header: k.header, Sig: k.sig, Entry: k.entry, Parts: [][]byte{data}}, nil
 }

@@ -29,6 +29,8 @@ type Record struct {
 	Picture chunk.Picture `json:"picture"` // full, if it is left out
 
 	State string `json:"state"`
+	// EndUnsure goes with the state "ended", if the show may be on air all the same.
+	EndUnsure bool `json:"end_unsure"`
 
 	// From and To are the first and last missing chunk of a gap.
 	From uint64 `json:"from"`
@@ -46,6 +48,12 @@ type Record struct {
 func WriteState(w io.Writer, picture chunk.Picture, state string) error {
 	quoted, _ := json.Marshal(state) // a string always marshals
 	_, err := fmt.Fprintf(w, `{"event":"state","state":%s,"picture":"%s"}`+"\n", quoted, picture)
+	return err
+}
+
+// WriteUnsureEnd writes the state "ended" with EndUnsure.
+func WriteUnsureEnd(w io.Writer, picture chunk.Picture) error {
+	_, err := fmt.Fprintf(w, `{"event":"state","state":"ended","picture":"%s","end_unsure":true}`+"\n", picture)
 	return err
 }
 

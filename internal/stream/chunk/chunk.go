@@ -47,6 +47,8 @@ type Chunk struct {
 	Parts [][]byte
 	// Proof is that of its last slice, in a chunk that a Verifier has put together.
 	Proof Proof
+	// Entry stands in the place of Sig for a chunk from the archive, and is its signed entry there. Such a chunk has only Seq, Time, Size, Hash and Keyframe.
+	Entry string
 }
 
 // Bytes returns a copy of the chunk's bytes in one piece.

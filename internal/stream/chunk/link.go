@@ -2,10 +2,13 @@ package chunk
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
+
+	"umbra/internal/base/unit"
 )
 
 // MaxLink is the longest Link, in bytes.
@@ -76,10 +79,49 @@ func (s SignedHeader) Counts() Counts {
 	return parseCounts(s[start:])
 }
 
+// Covers reports whether the header is that of a run's chunk with that number and hash. Only Verify shows that this is true.
+func (s SignedHeader) Covers(run, seq uint64, hash [sha256.Size]byte) bool {
+	if len(s) < ed25519.SignatureSize+fixedSize {
+		return false
+	}
+	b := s[ed25519.SignatureSize:][:fixedSize]
+	return binary.BigEndian.Uint64(b) == run && binary.BigEndian.Uint64(b[8:]) == seq && [sha256.Size]byte(b[fixedSize-sha256.Size:]) == hash
+}
+
 // Verify checks that the origin signed the header.
 func (s SignedHeader) Verify(v Verifier) error {
 	if len(s) < ed25519.SignatureSize {
 		return ErrForged
 	}
 	return v.Statement(chunkDomain, s[ed25519.SignatureSize:], [ed25519.SignatureSize]byte(s))
+}
+
+// Open returns the chunk that the parts make, if the origin signed this header for just those bytes.
+func (s SignedHeader) Open(v Verifier, parts [][]byte) (*Chunk, error) {
+	claimed, err := s.Claimed()
+	if err != nil || s.Verify(v) != nil {
+		return nil, ErrForged
+	}
+	c := unsigned(claimed.Header, parts)
+	if c.Sig = claimed.Sig; c.Header != claimed.Header {
+		return nil, ErrForged
+	}
+	return c, nil
+}
+
+// Claimed returns the chunk that the header describes, with no bytes. It does not check the signature.
+func (s SignedHeader) Claimed() (*Chunk, error) {
+	more := len(s) - ed25519.SignatureSize - fixedSize
+	if more != 0 && more < countsSize || len(s) > MaxSignedHeader {
+		return nil, ErrForged
+	}
+	b := s[ed25519.SignatureSize:]
+	c := &Chunk{Sig: [ed25519.SignatureSize]byte(s), Header: Header{
+		Run: binary.BigEndian.Uint64(b), Seq: binary.BigEndian.Uint64(b[8:]), Time: unit.Instant(binary.BigEndian.Uint64(b[16:])),
+		Flags: Flags(b[24]), Size: binary.BigEndian.Uint32(b[25:]),
+	}}
+	if copy(c.Hash[:], b[29:]); more > 0 {
+		c.Counts, c.Link = parseCounts(b[fixedSize:]), Link(b[fixedSize+countsSize:])
+	}
+	return c, nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Pos is a slice's position in the broadcast. The high half is the epoch, as in the
-// chunk's number; the low half counts the epoch's slices without holes.
+// chunk's number; the low half counts the epoch's slices, with no holes but the leap that begins a bridge.
 // Later slices compare greater, across runs too. Zero means none.
 type Pos uint64
 
@@ -77,7 +77,12 @@ type SliceHeader struct {
 	Rate  unit.Rate    // the stream's declared rate
 	// EndedFor is for how long, at least, the end that an Ended slice tells of has stood. It is a floating-point number of endSteps.
 	EndedFor uint16
+	// Bridge says that the slice is part of a bridge.
+	Bridge bool
 }
+
+// bridgeBit carries Bridge beside the rate, which never reaches it.
+const bridgeBit = 1 << 15
 
 const (
 	// namesEnd is the bit which says that EndedFor travels in the place of an Index of zero. No chunk has that many slices.
@@ -106,6 +111,8 @@ type Slice struct {
 	SliceHeader
 	// Raw is the slice as it travels: header, payload, trailer if Last, signature.
 	Raw []byte
+	// IsHollow says that Raw is only the slice's Proof.
+	IsHollow bool
 }
 
 // ChunkStart returns the position of the first slice of the chunk.
@@ -137,7 +144,12 @@ func (s *Slice) ChunkTime() unit.Instant {
 type Proof [ProofSize]byte
 
 // Proof returns the slice's header, the hash of its body and its signature.
-func (s *Slice) Proof() Proof { return proofOf(s.Raw) }
+func (s *Slice) Proof() Proof {
+	if s.IsHollow {
+		return Proof(s.Raw)
+	}
+	return proofOf(s.Raw)
+}
 
 func proofOf(raw []byte) (p Proof) {
 	sum := sha256.Sum256(bodyOf(raw))
@@ -171,7 +183,11 @@ func (h *SliceHeader) appendTo(b []byte) []byte {
 	}
 	b = binary.BigEndian.AppendUint16(b, index)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
-	return binary.BigEndian.AppendUint16(b, uint16((h.Rate+rateStep-1)/rateStep))
+	rate := uint16((h.Rate + rateStep - 1) / rateStep)
+	if h.Bridge {
+		rate |= bridgeBit
+	}
+	return binary.BigEndian.AppendUint16(b, rate)
 }
 
 // ClaimedPos returns the position that the start of a slice gives, unverified, or zero if it is too short.
@@ -190,8 +206,9 @@ func parseHeader(b []byte) SliceHeader {
 		Seq:   binary.BigEndian.Uint64(b[17:]),
 		Index: binary.BigEndian.Uint16(b[25:]),
 		Time:  unit.Instant(binary.BigEndian.Uint64(b[27:])),
-		Rate:  unit.Rate(binary.BigEndian.Uint16(b[35:])) * rateStep,
+		Rate:  unit.Rate(binary.BigEndian.Uint16(b[35:])&^bridgeBit) * rateStep,
 	}
+	h.Bridge = binary.BigEndian.Uint16(b[35:])&bridgeBit != 0
 	if h.Marks&Ended != 0 && h.Index&namesEnd != 0 {
 		h.EndedFor, h.Index = h.Index&^namesEnd, 0
 	}

@@ -3,13 +3,17 @@
 package media
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/abema/go-mp4"
+
+	"umbra/internal/stream/chunk"
 )
 
 // Export writes chunks as one MP4 file, with its duration and index at the front. Gaps are cut out.
@@ -88,6 +92,9 @@ func (e *Export) add(seq uint64, data []byte, continues bool) error {
 // splice writes a chunk, or names it as left out. If mayWait, one with a keyframe inside it waits instead.
 func (e *Export) splice(c givenChunk, mayWait bool) error {
 	seq, content, continues := c.seq, c.Content, c.continues && e.splicer.started && e.splicer.seq == c.after
+	if chunk.EpochOf(seq) != chunk.EpochOf(e.splicer.seq) && content.liesWithin(e.splicer.pictures) {
+		return nil
+	}
 	decoded := e.splicer.lineage
 	seg, left := e.splicer.add(seq, content, continues)
 	if seg == nil && mayWait && left.repeated == 0 && c.FirstKeyframe() > 0 && e.ledger.whySkipped(content) == NoKeyframe {
@@ -119,6 +126,13 @@ func (e *Export) splice(c givenChunk, mayWait bool) error {
 	e.report.Written++
 	e.report.Length = (seg.end() - spliceStart).Duration()
 	return cmp.Or(e.write(&e.video, seg.Video), e.write(&e.audio, seg.Audio))
+}
+
+// liesWithin reports whether all of the chunk's pictures are among later ones of another chunk.
+func (c Content) liesWithin(pictures []Frame) bool {
+	at := c.BeginsWithin(pictures)
+	end := at + len(c.Video)
+	return at > 0 && end <= len(pictures) && slices.EqualFunc(c.Video, pictures[at:end], func(a, b Frame) bool { return bytes.Equal(a.Data, b.Data) })
 }
 
 // followSound notes the source's sound after a break. If that is its first, and has another rate than the silence that

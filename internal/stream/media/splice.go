@@ -84,7 +84,7 @@ type Splicer struct {
 	started  bool
 	seq      uint64   // the last chunk that was accepted
 	lineage  Lineage  // after it
-	pictures []Frame  // its own
+	pictures []Frame  // its own, with those that the one before had too
 	source   Settings // as the encoder gave them
 	shift    Ticks    // from the chunks' timeline to ours
 	lastDTS  Ticks    // this and the next two are on our timeline
@@ -119,7 +119,7 @@ type dropped struct {
 
 // add is Add for a caller that may know that the chunk's pictures go on from the last one's, whatever its number and its flags say.
 func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left dropped) {
-	given := len(c.Video)
+	given := c.Video
 	next := sp.started && chunk.Follows(sp.seq, seq)
 	// Two origins may have different pictures at one place, the same at two, or chunks that begin at different pictures.
 	// One origin signs a sender's seconds again if that returns to air before its next keyframe.
@@ -127,7 +127,7 @@ func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left 
 	if sp.started && renumbered && (c.Follows != 0 || c.BeginsWithin(sp.pictures) > 0) {
 		c, next = c.Beyond(sp.lineage)
 	}
-	left.repeated = given - len(c.Video)
+	left.repeated = len(given) - len(c.Video)
 	lineage := sp.lineage.After(c.Video...)
 	if next && seq != sp.seq+1 {
 		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
@@ -149,18 +149,18 @@ func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left 
 	if follows {
 		seg.Hole = first - sp.end
 	}
-	return sp.accept(seq, lineage, seg, c.Audio), left
+	return sp.accept(seq, lineage, given, seg, c.Audio), left
 }
 
 // Continue is Add for pictures that the caller has made to follow the last segment's, whatever is missing between the chunks.
 func (sp *Splicer) Continue(seq uint64, c Content) *Segment {
 	sp.shift = sp.nextStart(c) - c.Video[0].DTS
-	return sp.accept(seq, sp.lineage.After(c.Video...), &Segment{Video: Shifted(c.Video, sp.shift)}, c.Audio)
+	return sp.accept(seq, sp.lineage.After(c.Video...), c.Video, &Segment{Video: Shifted(c.Video, sp.shift)}, c.Audio)
 }
 
 // accept completes a segment that has its pictures, and goes on from it.
-func (sp *Splicer) accept(seq uint64, lineage Lineage, seg *Segment, sound []Frame) *Segment {
-	sp.started, sp.seq, sp.lineage, sp.pictures = true, seq, lineage, seg.Video
+func (sp *Splicer) accept(seq uint64, lineage Lineage, given []Frame, seg *Segment, sound []Frame) *Segment {
+	sp.started, sp.seq, sp.lineage, sp.pictures = true, seq, lineage, given
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	sp.shownEnd = max(sp.shownEnd, ShownEnd(seg.Video))
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}

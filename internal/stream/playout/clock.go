@@ -72,6 +72,12 @@ func (c *Clock) Keep(now unit.Instant, run uint64) {
 	c.Set(now, now, now, run)
 }
 
+// SetBy takes the time from another clock on the same machine, which must be set.
+func (c *Clock) SetBy(other *Clock) {
+	at := other.setAt
+	c.Set(at, at.Add(-other.Margin()), at.Add(other.least), other.Run)
+}
+
 // Unset forgets the origin's time.
 func (c *Clock) Unset() { *c = Clock{stream: runClock{run: c.stream.run}} }
 
@@ -85,6 +91,9 @@ func (c *Clock) Now(now unit.Instant) unit.Instant {
 	}
 	return now.Add(c.offset)
 }
+
+// Margin returns by how much the clock may be ahead, which is about the quickest round trip that it was set by.
+func (c *Clock) Margin() time.Duration { return c.offset - c.least }
 
 // Reached returns a time that the newest run's clock has already passed, or zero if the clock is unset.
 // A new run that feeds the stream before it has answered is timed by its slices.

@@ -78,11 +78,15 @@ func (m *LossMeter) settle(until unit.Instant) (lost int) {
 
 // Filled returns how many of the seconds that Read has found lost were played in the viewer's other picture. It returns each only once.
 func (m *LossMeter) Filled(p *Player) (filled int) {
-	if p.other == nil || !p.Admitted() {
+	if !p.Admitted() {
 		return 0
 	}
-	for _, began := range p.other.begins {
-		if began <= m.compared || began.Add(midChunk) > m.settled {
+	others := p.bridged
+	if p.other != nil {
+		others = slices.Sorted(slices.Values(slices.Concat(others, p.other.begins)))
+	}
+	for _, began := range others {
+		if began.Sub(m.compared) < midChunk/2 || began.Add(midChunk) > m.settled {
 			continue
 		}
 		m.compared = began

@@ -46,6 +46,10 @@ type Player struct {
 	TwoOrigins bool
 	// Held says that the viewer has no place that it can count on. It does not start to play then, though it goes on if it has.
 	Held bool
+	// OnBridged, unless it is nil, takes the seconds of the small picture that come in this stream.
+	OnBridged func(Bridged)
+	// KeepBridged, unless it is nil, takes them first, also where nobody watches.
+	KeepBridged func(*chunk.Chunk)
 	// Played is the newest chunk played, perhaps by an earlier process.
 	Played uint64
 	// PlayedBefore is what Played was when this process started.
@@ -75,7 +79,12 @@ type Player struct {
 	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
 	begins    []unit.Instant // what Began was for each of the last chunks
+	bridged   []unit.Instant // the same for the last small chunks that have crossed a bridge
 	newRunAt  unit.Instant   // the time in the first slice that came on the present clock
+
+	hollowUntil unit.Instant // zero unless the viewer has asked for hollow slices
+	wantsHollow bool
+	passedFrom  uint64 // the first of the chunks that were hollow since the last one played, or zero
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -195,14 +204,14 @@ func (p *Player) NextBegan() unit.Instant {
 
 // Add takes a verified slice, and reports whether it was new.
 func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
-	if !p.Store.lacks(s) {
+	if !p.Store.lacks(s) || s.IsHollow && !p.wantsHollow {
 		return false
 	}
 	if tip := p.Store.tip; tip != nil && s.Run != tip.Run && s.Run != p.announced.run {
 		p.announced = announcement{} // this run is newer than the bulletin
 	}
-	if p.Store.tip != nil && !p.Store.inEpoch(s) {
-		p.playWhole(now) // before the new epoch replaces them
+	if p.Store.tip != nil && !p.Store.inEpoch(s) || p.Store.leapsTo(s) {
+		p.playWhole(now) // before the new epoch or the bridge replaces them
 	}
 	p.ageNotes(s)
 	p.KeepNotes(s)
@@ -258,6 +267,8 @@ func (p *Player) playWhole(now unit.Instant) {
 	for ; p.next < p.Store.head && !p.awaitsTime(p.Store.tip); p.next++ {
 		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
 			p.play(now, s)
+		} else if s.CarriesSmall() {
+			p.playBridged(now, s)
 		}
 	}
 }
@@ -305,7 +316,11 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	if p.awaitsTime(last) {
 		return // the stream has gone on without the answer
 	}
-	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
+	span := p.Store.span(last.ChunkStart(), last.Pos)
+	if p.passesOver(now, span) {
+		return
+	}
+	c, err := p.verifier.Chunk(span)
 	if err != nil || p.mayOverlap(last) && p.isPast(now, c) || p.knowsOffAir(c) {
 		return
 	}
@@ -314,7 +329,10 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	if p.lag > MaxLag {
 		p.report(Behind)
 	}
-	if p.Played != 0 && seq > p.Played+1 && !chain.Seamless(p.Newest(), c) {
+	if p.passedFrom != 0 {
+		p.sink.Gap(p.passedFrom, seq-1)
+		p.passedFrom = 0
+	} else if p.Played != 0 && seq > p.Played+1 && !chain.Seamless(p.Newest(), c) {
 		if p.Gaps++; c.Run != p.run || !chunk.Follows(p.Played, seq) {
 			p.Skips++
 		}

@@ -325,5 +325,5 @@ func TestAViewerThatAskedTheTimeSlowlyIsLiveWithinTheLimit(t *testing.T) {
 	if behind := secondsBehind(2.4); behind > 3 {
 		seen = fmt.Errorf("it says so for %d s while it is within %v of live", behind, MaxLag)
 	}
-	knownbug.Open(t, "A viewer on an overloaded computer can go on saying that it is behind for too long.", seen)
+	knownbug.Open(t, "While all its requests for the time are slow, a viewer can say that it is behind up to 2.5 s too soon.", seen)
 }

@@ -23,7 +23,7 @@ type Store struct {
 	head chunk.Pos      // the first slice lacking; all from base up to it are held
 	tip  *chunk.Slice   // the one before head, or the first to come after a jump
 
-	// earlier holds the last epoch's slices for a few seconds after a takeover, for children that have yet to get them.
+	// earlier holds the last epoch's slices for a few seconds after a takeover, or those from before a bridge, for children that have yet to get them.
 	earlier *Store
 }
 
@@ -89,6 +89,9 @@ func (s *Store) Add(sl *chunk.Slice, skip bool) bool {
 		if last.earlier, *s = nil, (Store{}); sl.Run == last.tip.Run {
 			s.earlier = &last
 		}
+	}
+	if s.leapsTo(sl) && !skip {
+		s.leap(sl)
 	}
 	if start := sl.ChunkStart(); !s.inEpoch(sl) || start > s.head && (skip || sl.Pos-s.head >= maxHeld) {
 		s.skipTo(start, sl)
@@ -184,7 +187,7 @@ func (s *Store) Resume(head chunk.Pos, began unit.Instant) chunk.Pos {
 	}
 	for _, sl := range s.held {
 		// A chunk that the source gave all at once is whole long before its second is half over.
-		reached := sl != nil && (sl.Time.Sub(began) > midChunk || sl.Marks&chunk.Last != 0 && sl.ChunkTime().Sub(began) > -midChunk)
+		reached := sl != nil && (sl.Time.Sub(began) > midChunk || sl.Marks&chunk.Last != 0 && !sl.IsHollow && sl.ChunkTime().Sub(began) > -midChunk)
 		if reached && s.tip.Time.Sub(began) < MaxLag+2*midChunk {
 			return max(sl.ChunkStart(), s.base)
 		}

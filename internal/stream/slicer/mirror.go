@@ -31,6 +31,7 @@ type MirrorConfig struct {
 	SliceSize int
 	Notes     func() []byte
 	OnSlice   func(*chunk.Slice)
+	OnChunk   func(*chunk.Chunk) // may be nil
 }
 
 // Mirror signs the small picture. It decides nothing: its run, its numbers, and whether the
@@ -98,6 +99,9 @@ func (m *Mirror) Add(h chunk.Header, data []byte) {
 		return
 	}
 	m.newest, m.waiting = h.Seq, append(m.waiting, m.cfg.Signer.Chunk(h, [][]byte{data}))
+	if m.cfg.OnChunk != nil {
+		m.cfg.OnChunk(m.waiting[len(m.waiting)-1])
+	}
 }
 
 // SetRate declares another rate, from the next slice on.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
@@ -87,11 +88,13 @@ type Slicer struct {
 	aside      *openChunk   // the one that is being dropped, if it is to be set aside
 	unnumbered []*openChunk // whole, but the run has yet to start
 	notes      sentNotes
+	bridge     bridge
 }
 
 type openChunk struct {
 	header       chunk.Header // Seq is zero until the run has started
 	hidden       bool
+	bridged      bool           // viewers get its small chunk instead
 	overBudget   bool           // and kept for the archive all the same
 	lost         bool           // it is set aside, and counted as a loss of the show
 	waits        *offair.Timing // set while it is not known whether the chunk was on air
@@ -169,6 +172,7 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 		if s.open = (&openChunk{header: s.header(st)}); skipped {
 			s.hide()
 		}
+		s.open.bridged = !skipped && s.bridge.takes(&s.open.header)
 		if s.backlog.skipping {
 			s.Late++
 		}
@@ -237,6 +241,10 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 	if c.whole = nil; s.size == len(b) && s.cfg.Label != nil {
 		b = s.cfg.Label(b, &c.header)
 	}
+	if c.bridged {
+		c.pending = append(c.pending, b...)
+		return
+	}
 	for full := s.cfg.SliceSize - chunk.Overhead; len(b) > 0; {
 		if len(c.pending) == full {
 			s.sign(now, nil)
@@ -272,6 +280,7 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 	}
 	s.idle = false
 	s.release(now)
+	s.signSmall(now)
 	if s.notesDue(now) {
 		s.sign(now, nil)
 	}
@@ -280,9 +289,12 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 // release signs the last slice of the open chunk, which viewers are getting.
 func (s *Slicer) release(now unit.Instant) {
 	whole := s.SignChunk()
-	s.sign(now, whole)
+	if !s.open.bridged {
+		s.sign(now, whole)
+	}
 	s.open, s.numbers.firstToShow = nil, false
 	s.numbers.next()
+	s.bridge.full = bounded.Push(s.bridge.full, lent{Chunk: whole}, keptFull)
 	s.cfg.OnChunk(whole)
 }
 
@@ -312,6 +324,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 		s.hide()
 		s.Late++
 	}
+	s.signSmall(now)
 	if now >= s.due() {
 		s.sign(now, nil)
 	}
@@ -319,7 +332,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 }
 
 func (s *Slicer) due() unit.Instant {
-	c := s.shown()
+	c := s.sliced()
 	switch {
 	case c == nil || len(c.pending) == 0:
 		return s.signedAt.Add(tickAfter)
@@ -329,9 +342,17 @@ func (s *Slicer) due() unit.Instant {
 	return c.pendingSince.Add(holdFor)
 }
 
-// sign releases the pending bytes, or a tick if there are none.
-func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
-	h := chunk.SliceHeader{Pos: s.numbers.pos, Run: s.cfg.Run, Seq: s.numbers.seq, Time: now, Rate: s.cfg.Rate}
+// sliced returns the open chunk if its slices are going out.
+func (s *Slicer) sliced() *openChunk {
+	if c := s.shown(); c != nil && !c.bridged {
+		return c
+	}
+	return nil
+}
+
+// sliceHeader returns that of a tick.
+func (s *Slicer) sliceHeader(now unit.Instant) chunk.SliceHeader {
+	h := chunk.SliceHeader{Pos: s.numbers.pos, Run: s.cfg.Run, Seq: s.numbers.seq, Time: now, Rate: s.cfg.Rate, Bridge: s.bridge.on}
 	if s.idle {
 		h.Marks |= chunk.Idle
 	}
@@ -339,8 +360,14 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 		h.Marks |= chunk.Ended
 		h.NameEnd(cmp.Or(s.EndVersion, now))
 	}
+	return h
+}
+
+// sign releases the pending bytes, or a tick if there are none.
+func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
+	h := s.sliceHeader(now)
 	var slice *chunk.Slice
-	if c := s.shown(); c != nil {
+	if c := s.sliced(); c != nil {
 		h.Index, h.Marks = uint16(c.slices), h.Marks|chunk.MarkDoubt(s.start.Doubt)
 		slice = s.cfg.Signer.Slice(h, c.pending, ends)
 		c.parts, c.pending = append(c.parts, slice.Payload()), c.pending[:0]
@@ -352,7 +379,11 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 	} else {
 		slice = s.cfg.Signer.Slice(h, nil, nil)
 	}
+	s.send(slice)
+}
+
+func (s *Slicer) send(slice *chunk.Slice) {
 	s.numbers.pos++
-	s.signedAt = now
+	s.signedAt = slice.Time
 	s.cfg.OnSlice(slice)
 }

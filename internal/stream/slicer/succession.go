@@ -24,6 +24,8 @@ type Succession struct {
 	Epoch uint32
 	// Place is that of the run's first chunk. With zero, its chunks do not continue the last run's.
 	Place uint32
+	// FromBridge says that the last run was sending a bridge.
+	FromBridge bool
 
 	after          uint64 // the chunk that the run continues, if it has found that in its own source
 	late           bool   // chain.Record.Late
@@ -91,6 +93,14 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		s.Place = takes[from].Place
 	}
 	return s
+}
+
+// Backlog returns how long ago the first chunk that the run shows has come, or zero if it has yet to come.
+func (s *Succession) Backlog(now unit.Instant) time.Duration {
+	if len(s.shown) == 0 {
+		return 0
+	}
+	return now.Sub(s.shown[0].came)
 }
 
 // inShortLoop reports whether the source has lately been one.
@@ -164,7 +174,7 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 		if s.open = (&openChunk{header: s.header(t.Start)}); hidden {
 			s.hide()
 		} else {
-			s.idle = false
+			s.idle, s.open.bridged = false, s.bridge.takes(&s.open.header)
 		}
 		s.Took(t)
 		s.Write(now, t.Bytes)

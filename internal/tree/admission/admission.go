@@ -11,6 +11,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tree/stamp"
 	"umbra/internal/tuning"
 )
@@ -28,7 +29,10 @@ type Admitter struct {
 	Hold Hold
 	// Fetch asks another entry peer for permits that suit joiners with the given reach. It is nil at the origin.
 	Fetch func(now unit.Instant, reach wire.Reach)
+	// NamesServers says that the node is an origin whose link names entry peers.
+	NamesServers bool
 
+	served         served
 	joiners, needs budget
 	least          budget // the whole answers that joiners get from the origin, whatever its other messages leave
 	claims         unit.Bucket
@@ -68,11 +72,17 @@ func (d *Admitter) Restock(now unit.Instant, batches []wire.Offer) {
 func (d *Admitter) share() unit.Rate {
 	upload := d.Node.Uplink.Capacity()
 	rate := upload.Times(tuning.JoinerShare)
+	if d.Node.Served() {
+		rate = upload.Times(tuning.ServedJoinerShare)
+	}
 	if d.Gate == nil {
 		rate = min(upload.Times(2*tuning.JoinerShare), d.Subtree.SpareUpload()/2)
 	}
 	if d.Node.Counterpart != nil {
 		rate = max(rate, upload.Times(tuning.LeastJoinerShare))
+	}
+	if d.Gate == nil && d.Node.Counterpart != nil && d.Node.Full().Named {
+		rate = max(rate, upload.Times(tuning.ServedJoinerShare))
 	}
 	return max(rate, tuning.StrangerFloor)
 }
@@ -80,6 +90,11 @@ func (d *Admitter) share() unit.Rate {
 // part returns the part of the share that viewers in need can count on, and so can joiners.
 func (d *Admitter) part() unit.Rate {
 	return max(d.share().Times(tuning.NeedShare), tuning.StrangerFloor)
+}
+
+// steadyPart is what the origin may spend on rosters, and on claims to lines. Servers cannot answer those in its place.
+func (d *Admitter) steadyPart() unit.Rate {
+	return max(d.Node.Uplink.Capacity().Times(tuning.JoinerShare*tuning.NeedShare), tuning.StrangerFloor)
 }
 
 // burstAt returns for how long a budget of the given rate may be overdrawn by whole answers.
@@ -131,6 +146,9 @@ func (d *Admitter) Round(now unit.Instant) {
 	if open {
 		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
 	}
+	if d.Gate != nil && !d.Node.Small() {
+		d.Node.HasServers = d.served.round(since) && d.NamesServers
+	}
 	if d.Gate != nil {
 		d.Gate.waiting, d.Gate.small, d.Gate.twoPictures = d.waiting(now), d.Node.Small(), d.Node.Counterpart != nil
 		d.Gate.round(now, since, d.Subtree, &d.Node.Position, &wanted)
@@ -144,6 +162,7 @@ func (d *Admitter) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	if m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil && !d.Node.Small() || m.Purpose >= wire.ToBeCounted {
 		return
 	}
+	d.served.asked = true
 	q := question{Admitter: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
 	nat.Describe(&q.asker, m.Self)
 	q.class = nat.ClassOf(&q.asker)
@@ -152,7 +171,8 @@ func (d *Admitter) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	}
 	n := d.Node
 	budget, rate := &d.joiners, d.share()
-	if m.Purpose == wire.ToReattach {
+	// When that is used up, an entry peer answers them from the joiners' budget too.
+	if m.Purpose == wire.ToReattach && (d.Gate != nil || d.needs.Backlog(now) <= max(burstAt(d.part()), d.joiners.Backlog(now))) {
 		budget, rate = &d.needs, d.part()
 	}
 	d.chargeLanes(now)
@@ -238,8 +258,20 @@ func (q *question) refer(w *wire.Welcome) {
 	}
 }
 
+// sheltersOrigin reports whether a hidden origin is being asked for a place by one of its servers, and has room for it.
+func (q *question) sheltersOrigin() bool {
+	n := q.Node
+	return q.Gate != nil && n.Hidden() && q.ask.Purpose <= wire.ToReattach && n.MayFeed(q.asker.Addr) && q.Subtree.Fed() < n.MostKept()
+}
+
 func (q *question) answer(w *wire.Welcome, repeats bool) {
 	w.Verdict, w.Rate, w.Retry = wire.Admitted, q.Node.Rate, tuning.AskAgain
+	if q.sheltersOrigin() {
+		own := q.Subtree.SelfOffer(q.now)
+		own.Permit = permit.Single(q.Node.Permits.Batch(q.now), uint16(q.Node.Rand.Uint32()))
+		w.Offers, w.Bulletin = []wire.Offer{own}, q.Node.Bulletins.Signed
+		return
+	}
 	switch q.ask.Purpose {
 	case wire.ToReattach:
 		w.Offers, w.Bulletin = q.forNeed(repeats), q.Node.Bulletins.Signed
@@ -292,6 +324,9 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 		}
 		q.Gate.greet(q.now, w, &j)
 		closed, admits = q.Gate.judge(q.now, q.Subtree.Pool.Stock(), j)
+	}
+	if q.ask.Slots == 0 {
+		closed |= q.Node.Bulletins.Newest.Needy
 	}
 	if q.Node.Small() && admits && !q.Hold.On() && q.Node.Bulletins.Newest.Enough.Has(q.class) {
 		w.Offers = q.forFirstPicture(closed)

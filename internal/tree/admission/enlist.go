@@ -19,8 +19,9 @@ func (d *Admitter) AnswerServer(now unit.Instant, from netip.AddrPort, m *wire.R
 		g.servers.Enlist(now, wire.Server{IP: host.As4(), Port: m.Port}, m.Slots)
 		answer.Servers, answer.Wanted = g.servers.List(now, d.Node.Crowd())
 		budget = &g.rosters
+		d.served.enlisted(d.Node.Crowd())
 	}
-	if budget.Take(now, d.part(), wire.SizeOf(answer), time.Second) {
+	if budget.Take(now, d.steadyPart(), wire.SizeOf(answer), time.Second) {
 		d.Node.Conns.SendPlain(now, from, answer)
 	}
 }

@@ -154,6 +154,10 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		few := 2*a.held + tuning.ShortMargin // needs do not count, because most are only late
 		beyond := int(totals.Room) - tree.Pool.Doubted(class) - a.held - below - g.Withheld - tuning.SurplusMargin
 		a.held += g.Withheld
+		if class == wire.OverIPv4 && !g.small { // phones go sooner than other relays, and their orphans need seconds for each dial
+			forOrphans := int(min(uint32(t.BelowPhones), t.Size) / tuning.BelowPhonesPerSpare)
+			a.held, beyond = a.held+forOrphans, beyond-forOrphans
+		}
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held

@@ -45,7 +45,7 @@ func (d *Admitter) AnswerClaim(now unit.Instant, from netip.AddrPort, m *wire.Li
 	lease := tuning.ClaimsPerLease * local.ClaimEvery(d.Node.Position.Audience)
 	d.Gate.heard.note(now, from.Addr(), uint16(m.Line))
 	if verdict := (&wire.LineVerdict{Nonce: m.Nonce}); d.Gate.lines.holds(now, from.Addr(), m, lease) != m.Holds &&
-		d.claims.Take(now, d.part(), wire.SizeOf(verdict), time.Second) {
+		d.claims.Take(now, d.steadyPart(), wire.SizeOf(verdict), time.Second) {
 		d.Node.Conns.SendPlain(now, from, verdict)
 	}
 }

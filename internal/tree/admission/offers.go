@@ -58,6 +58,7 @@ func (q *question) forRelay(closed wire.ReachClasses) []wire.Offer {
 	if len(offers) == 0 && slots > 1 {
 		offers = q.take(nil, 0, true)
 	}
+	offers = q.Subtree.TakeGuestsPermit(q.now, offers, &q.asker)
 	place, found := q.Subtree.ReserveHighestPlace(q.now, func(p *wire.Place) bool {
 		higher := len(offers) == 0 || int(p.Depth)+tuning.LeastLevelsGained <= int(offers[0].Depth)
 		return higher && addsRoom(slots, p) && nat.Compatible(&q.asker, &p.Contact)
@@ -77,11 +78,12 @@ func (q *question) forNeed(repeats bool) []wire.Offer {
 			return offers
 		}
 	}
-	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && len(q.Gate.needs) < maxNeeds/4 && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
+	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && !q.Node.Hidden() && len(q.Gate.needs) < maxNeeds/4 && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
 		offers = append(offers, self)
 	}
 	if !repeats {
-		offers = q.take(offers, 0, true)
+		offers = q.Subtree.TakeGuestsPermit(q.now, q.Subtree.TakeGuestsPermit(q.now, offers, &q.asker), &q.asker)
+		offers = q.Subtree.TakePermit(q.now, offers, permit.Want{Asker: &q.asker, First: true, Lot: q.Subtree.LotFor(&q.asker)})
 	}
 	if !repeats && q.Node.Small() && len(offers) < wire.MaxOffers-1 {
 		offers = q.take(offers, 0, true)

@@ -39,7 +39,7 @@ func (d *Admitter) OfferOpenings(now unit.Instant) []wire.Offer {
 		for ; count > 0 && len(openings) < tuning.OpeningsPerRound; count-- {
 			want := permit.Want{Spared: wire.StrictIPv4.Set() | d.Node.Position.Scarce, Evenly: !first}
 			if !first {
-				want.Closed = d.closedToWaiters(now, class, &waiting)
+				want.Closed = d.closedToWaiters(now, class, &waiting) | d.Node.Bulletins.Newest.Needy
 			}
 			v, ok := pool.TakeOpening(now, class, want)
 			if !ok {

@@ -74,7 +74,7 @@ func (f *family) leave(now unit.Instant) {
 	lost := f.parent.id
 	f.home = f.parent.said.Head.Tag
 	if f.parent.said.SlowLine && f.s.feeds[chunk.Full].HasSmall {
-		f.s.slowUntil = now.Add(tuning.SlowLineInherited)
+		f.s.slowUntil, f.s.unproven = now.Add(tuning.SlowLineInherited), f.parent.said.Unproven
 	}
 	f.parent, f.path = nil, []identity.Tag{f.s.node.ID.Tag()}
 	f.s.orphaned(now, lost)
@@ -193,12 +193,13 @@ func (f *family) shareDoors(hasBest bool) {
 func (f *family) hello() wire.Hello {
 	s := f.s
 	m := wire.Hello{Door: s.door(), Path: f.path, Sound: s.sound(), Downlink: s.downlink, SlowLine: s.slowUntil != 0 || s.feeds[chunk.Full].SlowLine, Size: uint16(f.size), Height: uint8(f.height), BestBelow: f.best, Best: f.best}
+	m.Unproven = s.inheritsUnproven() || s.feeds[chunk.Full].Unproven
 	m.WantsSmall = s.choosesSmall() || s.OwesSmall()
 	for picture := range s.feeds {
 		m.Flowing[picture], m.Tips[picture] = s.feeds[picture].Flowing, s.feeds[picture].Tip
 	}
 	if f.parent != nil {
-		m.Best, m.SlowLine = f.parent.said.Best, f.parent.said.SlowLine
+		m.Best, m.SlowLine, m.Unproven = f.parent.said.Best, f.parent.said.SlowLine, f.parent.said.Unproven
 	}
 	return m
 }

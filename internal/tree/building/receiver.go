@@ -35,6 +35,7 @@ type Reception struct {
 	Choked   bool      // it comes too slowly as well
 	Fitted   bool      // it has come fast enough for a while
 	SlowLine bool      // the line has proved too slow for it
+	Unproven bool      // goes with SlowLine: its sender or its computer may be the cause
 	Downlink unit.Rate // what the line has carried when it was full, or zero
 
 	Relays     bool           // the screen has children outside
@@ -55,5 +56,6 @@ type Guide struct {
 
 	// These are as in a Reception, from whichever screen was last the head.
 	SlowLine bool
+	Unproven bool
 	Downlink unit.Rate
 }

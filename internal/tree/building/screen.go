@@ -61,6 +61,7 @@ type Screen struct {
 	family     family
 	heir       bool
 	slowUntil  unit.Instant // unless it is zero, the screen takes no full picture from outside until then
+	unproven   bool         // the head that it had that verdict from had not proved the line the cause
 	search     search
 	watch      watch
 	crowding   crowding
@@ -222,9 +223,9 @@ func (s *Screen) read(now unit.Instant, picture chunk.Picture) {
 
 // usualPlaces is zero for a screen that would keep the building's full picture from those below it.
 func (s *Screen) usualPlaces() int {
-	parent, limit := s.family.parent, s.node.Uplink.Limit
+	parent := s.family.parent
 	switch {
-	case s.leaf || s.node.Quitting || limit != 0 && limit < max(s.node.Rate, unit.Mbps): // such a limit is how a user turns relaying off
+	case !s.mayFeed():
 		return 0
 	case parent != nil && parent.said.Flowing[chunk.Full] && !s.feeds[chunk.Full].Wanted:
 		return 0
@@ -274,16 +275,41 @@ func (s *Screen) Guide(picture chunk.Picture) Guide {
 	if parent == nil {
 		barred := s.crowding.shares[picture].barred || picture == chunk.Full && s.slowUntil != 0
 		housed := s.seeking() && (s.metAt != 0 || s.inBuilding() && s.crowding.screens > 2*tuning.ScreensPerDoor)
-		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred, Downlink: s.downlink}
+		return Guide{Pause: s.seeking() || barred, StayIn: housed || barred, Member: housed, Barred: barred, Unproven: s.inheritsUnproven(), Downlink: s.downlink}
 	}
 	byItself := picture == chunk.Small && s.watch.fetchesSmall
 	outing := s.watch.outing && (picture == chunk.Small || !parent.said.SlowLine || s.watch.lack < lacksAll || !s.feeds[chunk.Full].HasSmall)
 	stay := !outing && !byItself
-	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
+	g := Guide{Pause: stay, StayIn: stay, Member: true, Heir: s.heir, Downlink: s.downlink, SlowLine: parent.said.SlowLine, Unproven: parent.said.Unproven, Shared: parent.said.Head.Merit.Picture() == meritOf[picture]}
 	if parent.said.Flowing[picture] && (stay || parent.said.Sound) && (picture == chunk.Small || !s.testsLine()) {
 		g.Feeder = parent.id
 	}
 	return g
+}
+
+func (s *Screen) inheritsUnproven() bool { return s.slowUntil != 0 && s.unproven }
+
+// Kin returns the neighbour above the screen, if it has one, and then those right below it.
+func (s *Screen) Kin() (ids []identity.ID) {
+	if s == nil {
+		return nil
+	}
+	if parent := s.family.parent; parent != nil {
+		ids = append(ids, parent.id)
+	}
+	for _, n := range s.family.children {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+// Gives reports whether the screen may send its neighbours anything.
+func (s *Screen) Gives() bool { return s != nil && s.mayFeed() }
+
+func (s *Screen) mayFeed() bool {
+	n := s.node
+	turnedOff := n.Uplink.Limit != 0 && n.Uplink.Limit < max(n.Rate, unit.Mbps) // such a limit is how a user turns relaying off
+	return !s.leaf && !n.IsPhone() && n.Allowance.Relaying == local.Relays && !n.Quitting && !turnedOff
 }
 
 // Feeds reports whether a peer is one of the screen's children.

@@ -32,27 +32,47 @@ func current(second, now uint32) bool {
 	return age < tuning.CountSeconds && age >= tuning.CountSeconds-wire.MaxTallies
 }
 
-// tallies holds one tally for each of the last few seconds.
-type tallies [wire.MaxTallies]wire.Tally
+// tallies holds at most one tally for each place, in the order of the places. Only those in use take memory, since most connections count nobody.
+type tallies []wire.Tally
+
+// placeOf gives each of the last few seconds a different place.
+func placeOf(second uint32) uint32 { return second % wire.MaxTallies }
 
 // of returns the tally of a second, and forgets the second that had its place.
 func (ts *tallies) of(second uint32) *wire.Tally {
-	t := &ts[second%wire.MaxTallies]
+	i := 0
+	for i < len(*ts) && placeOf((*ts)[i].Second) < placeOf(second) {
+		i++
+	}
+	if i == len(*ts) || placeOf((*ts)[i].Second) != placeOf(second) {
+		*ts = slices.Insert(*ts, i, wire.Tally{Second: second})
+	}
+	t := &(*ts)[i]
 	if t.Second != second {
 		*t = wire.Tally{Second: second}
 	}
 	return t
 }
 
+// at returns the tally of a second, which is empty if ts has none.
+func (ts tallies) at(second uint32) (t wire.Tally, ok bool) {
+	for i := range ts {
+		if ts[i].Second == second {
+			return ts[i], true
+		}
+	}
+	return wire.Tally{Second: second}, false
+}
+
 // mostLagSum keeps a sum of lags far from overflow, whatever peers claim.
 const mostLagSum = math.MaxUint32 * wire.LagStep
 
-// tallyCounts is how many of a tally's fields count people or seconds.
-const tallyCounts = 14
+// tallyCounts is how many of a tally's fields are counts.
+const tallyCounts = 19
 
 // counts returns those fields.
 func counts(t *wire.Tally) [tallyCounts]*uint32 {
-	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones, &t.Gateways, &t.Unheard, &t.Retold, &t.Unaccounted}
+	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.Filled, &t.TooSlow, &t.OutOfReach, &t.Programs, &t.Browsers, &t.Phones, &t.Gateways, &t.Unheard, &t.Retold, &t.Unaccounted, &t.Givers, &t.Fed, &t.Sent, &t.Came, &t.Hollow}
 }
 
 func (ts *tallies) add(t wire.Tally) {
@@ -70,7 +90,7 @@ func telling(t *wire.Tally, now uint32) bool {
 }
 
 // count returns the length of list.
-func (ts *tallies) count(now uint32) (count int) {
+func (ts tallies) count(now uint32) (count int) {
 	for i := range ts {
 		if telling(&ts[i], now) {
 			count++
@@ -80,7 +100,7 @@ func (ts *tallies) count(now uint32) (count int) {
 }
 
 // list returns the telling tallies.
-func (ts *tallies) list(now uint32) (list []wire.Tally) {
+func (ts tallies) list(now uint32) (list []wire.Tally) {
 	list = slices.Grow(list, ts.count(now))
 	for i := range ts {
 		if telling(&ts[i], now) {

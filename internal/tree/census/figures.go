@@ -13,8 +13,12 @@ type Figures struct {
 	wire.People        // Watching is of the full picture alone
 	Small       uint32 // watch the small picture
 	SmallByNeed uint32 // those of them who have a slow line, or save data
+	Phones      Phones
 	Caveats
 }
+
+// Phones counts the phones that watch, those of them that relay, and the viewers that those feed.
+type Phones struct{ Watching, Relaying, Fed uint32 }
 
 // Caveats are what must be said beside the counts of people, so that they do not mislead.
 type Caveats struct {
@@ -25,6 +29,8 @@ type Caveats struct {
 	// Changing is by how many each figure may be off, because people were changing between them. Their clocks
 	// differ a little, so one second can count both those who were about to leave a picture and those who had just come to it.
 	Changing uint32
+	// BesideLargest is how many of the people are left without the child that counts most in each picture, and without those who have no parent.
+	BesideLargest uint32
 	// Unanswered are browsers that the origin has had no room to connect, and so to count. The node's driver fills it in.
 	Unanswered int
 	// Stuck are those of the queue whom more room would not help.
@@ -48,7 +54,16 @@ func Read(now unit.Instant, full, small *Total) *Figures {
 			best, shown = f, second
 		}
 	}
-	best.Changing = best.changeFrom(figuresOf(shown-1, full, small))
+	before := figuresOf(shown-1, full, small)
+	if best.Changing = best.changeFrom(before); small != nil {
+		// As many may have left the small picture as have come to it, and the counts then stay the same.
+		came := small.tallyOf(shown).Came
+		left := max(before.Small+came, best.Small) - best.Small
+		best.Changing = max(best.Changing, came, left)
+	}
+	if best.BesideLargest = full.besideLargest(shown); small != nil {
+		best.BesideLargest += small.besideLargest(shown)
+	}
 	best.Unheard = max(mostLately(now, full, small), best.everybody()) - best.everybody()
 	return &best
 }
@@ -62,6 +77,12 @@ func figuresOf(second uint32, full, small *Total) Figures {
 		People: wire.People{Watching: f.Watching, Behind: f.Behind + s.Behind, Queued: f.Queued + s.Queued},
 		Small:  s.Watching, SmallByNeed: min(s.TooSlow, s.Watching),
 	}
+	if small != nil && second >= full.bridgedFrom && second < full.bridgedTo {
+		sum.Watching = min(f.Hollow, f.Watching)
+		sum.Small += f.Watching - sum.Watching
+	}
+	inFull, inSmall := givenIn(f), givenIn(s)
+	sum.Phones = Phones{min(f.Phones, f.Watching) + min(s.Phones, s.Watching), inFull.Givers + inSmall.Givers, inFull.Fed + inSmall.Fed}
 	sum.TooSlow = min(f.TooSlow+s.TooSlow-sum.SmallByNeed, sum.Queued)
 	sum.OutOfReach = min(f.OutOfReach+s.OutOfReach, sum.Queued-sum.TooSlow)
 	return sum

@@ -2,6 +2,8 @@ package census
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,18 +41,37 @@ func TestTheCountsSayHowManyMayBeUnderTheWrongPicture(t *testing.T) {
 	}
 }
 
-// In each second, three who are about to leave the small picture are counted there, and so are three who have just taken their places.
+// People change picture in both directions for seconds on end, and each one's clock lags by another amount.
 func TestTheMarginCoversAnExchangeThatGoesOn(t *testing.T) {
-	const each = 3
-	full, small := new(Total), new(Total)
-	for i := range uint32(2) {
-		small.Receive(start, new(Link), &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start) - i, People: wire.People{Watching: 2 * each}}}})
+	const people, step = 24, 50 * time.Millisecond
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var persons [people]Person
+		isSmall := slices.Repeat([]bool{true, false}, people/2)
+		full, small := new(Total), new(Total)
+		for passed := time.Duration(0); passed < 15*time.Second; passed += step {
+			now := start.Add(passed)
+			one, other := random.IntN(people), random.IntN(people)
+			isSmall[one], isSmall[other] = isSmall[other], isSmall[one]
+			for i := range persons {
+				origin := now.Add(-time.Duration(i) * 25 * time.Millisecond)
+				if !persons[i].Take(now, origin) {
+					continue
+				}
+				tree, tally := full, wire.Tally{Second: secondOf(origin), People: wire.People{Watching: 1}}
+				if isSmall[i] {
+					tree = small
+				}
+				if persons[i].ComesToSmall(isSmall[i]) {
+					tally.Came = 1
+				}
+				tree.Receive(now, new(Link), &wire.Count{Tallies: []wire.Tally{tally}})
+			}
+			if shown := Read(now, full, small); passed > 8*time.Second && (shown.Small > people/2+shown.Changing || shown.Small+shown.Changing < people/2) {
+				t.Fatalf("seed %d: %d had the small picture at any moment, and the origin shows %+v", seed, people/2, shown)
+			}
+		}
 	}
-	var seen error
-	if shown := Read(start.Add(4*time.Second), full, small); shown.Small-shown.Changing > each {
-		seen = fmt.Errorf("%d had the small picture at any moment, and the origin shows %+v", each, shown)
-	}
-	knownbug.Open(t, "If people change picture in both directions for seconds on end, a count can be off by a few more than the console's margin.", seen)
 }
 
 func TestOnePeerCannotMakeUpAnAudience(t *testing.T) {

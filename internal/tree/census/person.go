@@ -12,6 +12,7 @@ type Person struct {
 		second uint32
 		at     unit.Instant // on the local clock
 	}
+	small bool // the last count was under the small picture
 }
 
 // Take reports whether the person has yet to be counted in the second that holds this time on the origin's clock. The caller must then do that.
@@ -24,4 +25,11 @@ func (p *Person) Take(now, origin unit.Instant) bool {
 	}
 	turn.second, turn.at = second, now
 	return true
+}
+
+// ComesToSmall takes each count of the person, and reports whether that is under the small picture and the last was not.
+func (p *Person) ComesToSmall(small bool) bool {
+	comes := small && !p.small
+	p.small = small
+	return comes
 }

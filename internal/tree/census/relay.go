@@ -11,7 +11,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// Relay is a viewer's part of the count.
+// Relay is a viewer's part of the count. It must not be copied once it is in use.
 type Relay struct {
 	// Device is added to each second in which the viewer is watching.
 	Device wire.Devices
@@ -24,6 +24,7 @@ type Relay struct {
 	batches []wire.Batch
 	taken   *[wire.MaxTallies]taken // nil unless the viewer is a server
 	awaited *Link                   // a child far down a long list that had not been heard from at the last look, or nil
+	roll    roll
 }
 
 // Due reports whether a new second has begun at this time on the origin's clock, so that CountSelf must be called.
@@ -62,6 +63,15 @@ func (r *Relay) CountWait(id uint32, from, to unit.Instant) {
 // CountStuck adds why the viewer is queued to the second in which it has counted itself.
 func (r *Relay) CountStuck(why wire.Stuck) { r.held.add(wire.Tally{Second: r.second, Stuck: why}) }
 
+// CountGiven adds what a phone passes on to the second in which it has counted itself.
+func (r *Relay) CountGiven(given wire.Given) { r.held.add(wire.Tally{Second: r.second, Given: given}) }
+
+// CountComing says, in the second in which the person has been counted, that Person.ComesToSmall holds.
+func (r *Relay) CountComing() { r.held.add(wire.Tally{Second: r.second, Came: 1}) }
+
+// CountHollow says, in the second in which the person has been counted, that the viewer has lent its slot.
+func (r *Relay) CountHollow() { r.held.add(wire.Tally{Second: r.second, Hollow: 1}) }
+
 // Receive takes a child's Count.
 func (r *Relay) Receive(from *Link, m *wire.Count) { from.receive(r.second, m, &r.held) }
 
@@ -92,25 +102,47 @@ func (r *Relay) heardAll(children iter.Seq[*Link], round bool) bool {
 		return false
 	}
 	r.awaited = nil
-	heard := 0
-	for child := range children {
-		if child.complete >= r.second {
-			heard++
-			continue
-		}
-		if heard > tuning.ManyChildren {
-			r.awaited = child
-		}
-		return false
+	heard, unheard := r.roll.call(children, r.second)
+	if heard > tuning.ManyChildren {
+		r.awaited = unheard
 	}
-	return true
+	return unheard == nil
+}
+
+// A roll is a look through the children. A relay takes one at nearly every packet, and a loop over an iter.Seq would allocate each time.
+type roll struct {
+	second  uint32
+	heard   int
+	unheard *Link
+	visit   func(*Link) bool
+}
+
+// call returns the first child that has not completed a second, or nil, and how many come before it.
+func (r *roll) call(children iter.Seq[*Link], second uint32) (heard int, unheard *Link) {
+	if r.visit == nil {
+		r.visit = func(child *Link) bool {
+			if child.complete < r.second {
+				r.unheard = child
+				return false
+			}
+			r.heard++
+			return true
+		}
+	}
+	r.second, r.heard, r.unheard = second, 0, nil
+	children(r.visit)
+	return r.heard, r.unheard
 }
 
 // holdsMany reports whether a late count is large enough to matter. It would be too old to use if it waited for a round at every level.
 func (r *Relay) holdsMany(parent *Link) bool {
 	for i := range r.held {
-		late, passed := &r.held[i], &parent.passed[i]
-		if many := admitted(late.People); many >= tuning.ManyCounted && late.Second == passed.Second && many*tuning.ManyCounted >= admitted(passed.People) {
+		late := &r.held[i]
+		many := admitted(late.People)
+		if many < tuning.ManyCounted {
+			continue
+		}
+		if passed, ok := parent.passed.at(late.Second); ok && many*tuning.ManyCounted >= admitted(passed.People) {
 			return current(late.Second, r.second)
 		}
 	}
@@ -146,8 +178,9 @@ func (r *Relay) Told() []wire.Batch {
 // ForgetTold must be called before batches go to another party, which could not know a repeated one for a repeat.
 func (r *Relay) ForgetTold() { r.batches = nil }
 
+// take returns the telling tallies that are held, and forgets all. The list is good until the next is added.
 func (r *Relay) take() []wire.Tally {
-	held := r.held.list(r.second)
-	r.held = tallies{}
+	held := slices.DeleteFunc(r.held, func(t wire.Tally) bool { return !telling(&t, r.second) })
+	r.held = held[:0]
 	return held
 }

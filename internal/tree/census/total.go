@@ -15,10 +15,13 @@ type Total struct {
 	SourceCutOff bool
 
 	fromTree tallies
+	largest  largestBranch
 	direct   [wire.MaxTallies]batchSum
 	ledger   ledger
 	outages  outages
 	shared   *outages // the full picture's, in the small one's Total
+	// The people in this tree have seen the small picture from the second bridgedFrom until before bridgedTo.
+	bridgedFrom, bridgedTo uint32
 	// The origin has been listening from listenedFrom until listenedTo without a break.
 	listenedFrom, listenedTo unit.Instant
 }
@@ -26,6 +29,15 @@ type Total struct {
 // Restarted says that there may be an audience already, which the origin has yet to hear from.
 func (t *Total) Restarted(now unit.Instant) {
 	t.listenedFrom, t.outages.ownFrom = now, secondOf(now)+tuning.CountSeconds
+}
+
+// Bridging says that a bridge is reaching the people in this tree. They see the small picture until the next full chunk has come whole,
+// so they have seen it all along if the outage began before the last bridge was over.
+func (t *Total) Bridging(now, outageBegan unit.Instant) {
+	if secondOf(outageBegan) > t.bridgedTo {
+		t.bridgedFrom = secondOf(now) + 1
+	}
+	t.bridgedTo = secondOf(now) + 2
 }
 
 // Round notes that the origin is running.
@@ -43,6 +55,7 @@ func (t *Total) stalled(now unit.Instant) bool {
 // Receive takes a child's Count.
 func (t *Total) Receive(now unit.Instant, from *Link, m *wire.Count) {
 	from.receive(secondOf(now), m, &t.fromTree)
+	t.largest.note(secondOf(now), from)
 }
 
 // ReceiveAsk takes the counts of a viewer that has no parent.
@@ -79,10 +92,7 @@ func (t *Total) listening(now unit.Instant) bool {
 func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 
 func (t *Total) tallyOf(second uint32) wire.Tally {
-	p := t.fromTree[second%wire.MaxTallies]
-	if p.Second != second {
-		p = wire.Tally{Second: second}
-	}
+	p, _ := t.fromTree.at(second)
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
 		for i, count := range counts(&p) {
 			*count += rounded(d.counts[i])

@@ -20,6 +20,7 @@ type bid struct {
 	now         unit.Instant
 	asker       *wire.Contact
 	counterpart *Children // of the other picture, or nil
+	returns     bool      // the asker was a child here until it was reloaded, or stepped out
 }
 
 // judge returns the terms on which the asker gets a lease, and the child that holds its room, if one does.
@@ -27,8 +28,12 @@ func (b *bid) judge() (ledger.Terms, *child) {
 	book := b.node.Account.Ledger
 	moving := b.node.Account.Overdraft()
 	switch {
-	case b.node.Quitting || b.Len() >= wire.MaxLabel:
+	case b.node.Quitting || b.Len() >= wire.MaxLabel || !b.node.MayFeed(b.asker.Addr) || b.node.IsPhone() && (!b.node.MayRelay() || b.asker.Features.Has(wire.Branch)):
 		return ledger.Refused, nil
+	case b.returns && b.roomInNeed() > 0, b.sheltersOrigin():
+		return ledger.InBudget, nil
+	case b.returns && b.node.Bulletins.Passed().Full != 0 && b.node.Account.Bears(b.rank(), b.leafDelay): // orphans have taken its room, or its credit
+		return ledger.OnCredit, nil
 	case b.room() > 0 && (b.favoured() || b.Intent != wire.Join && b.promisedTo(b.asker.ID, b.Intent) >= 0 && b.room() > b.slowMoves()):
 		return ledger.InBudget, nil
 	case b.node.Position.OnTrial && b.Intent != wire.Join && !b.Newcomer && !b.orphaned(): // it would give up a place for one that may not last
@@ -66,6 +71,11 @@ func (b *bid) judge() (ledger.Terms, *child) {
 		return ledger.Refused, nil
 	}
 	return inPlaceOf(ledger.Pressing, b.firstToGo(b.outweighs))
+}
+
+// sheltersOrigin reports whether a hidden origin has the upload for the server that asks. It keeps none back, since nobody else could use it.
+func (b *bid) sheltersOrigin() bool {
+	return b.node.Hidden() && b.roomInNeed() > 0 && (b.Intent != wire.Join || b.node.Permits.Redeem(b.now, b.Permit))
 }
 
 // onCredit reports whether the leaves are lending their time. None gives way to a branch then, because it would take its credit along.
@@ -130,7 +140,11 @@ func (b *bid) rank() ledger.Rank {
 func (b *bid) orphaned() bool { return b.Intent >= wire.Rescue && b.Lead == 0 && !b.Newcomer }
 
 // heavy reports whether the asker is an orphan with others below it, for which a leaf may have to go. That is only its word, so it is believed only now and then.
+// After a collapse, the origin's own count shows that many large branches are missing.
 func (b *bid) heavy() bool {
+	if b.regrows() {
+		return b.orphaned() && b.Rank.Size >= tuning.RegrowingBranch
+	}
 	return b.orphaned() && b.Rank.Size > 1 && b.now.Sub(b.displacedAt) >= tuning.EvictEvery
 }
 
@@ -145,9 +159,11 @@ func (b *bid) hasSlot() bool {
 	n, now := b.node, b.now
 	free := b.free(now) > 0 && b.Len() <= n.SafeSlots()
 	switch {
+	case b.Intent != wire.Need && ((b.Newcomer || b.Rank.Size < tuning.LargeSubtree && b.Intent < wire.Rescue) && b.leftToStrict() || b.awaitsStrict()):
+		return false
 	case b.Intent == wire.Join:
-		needed := now < b.neededUntil && n.Position.Short|n.Bulletins.Passed().Short != 0 || b.smallComesFirst()
-		return free && (b.Rank.Slots > 0 || !needed && !b.catchingUp(now)) && n.Permits.Redeem(now, b.Permit)
+		needed := now < b.neededUntil && n.Position.Short|n.Bulletins.Passed().Short != 0 || b.smallComesFirst() || b.keptForNeedy()
+		return free && now >= b.away.allUntil && (b.Rank.Slots > 0 || !needed && !b.catchingUp(now)) && n.Permits.Redeem(now, b.Permit)
 	case b.Intent == wire.Climb:
 		return free && b.deprived() == 0
 	case b.Intent == wire.Need && (b.Lead == 0 || !b.backlogged(now)):
@@ -160,16 +176,28 @@ func (b *bid) hasSlot() bool {
 	return free
 }
 
+// leftToStrict reports whether the node is an open host whose small slots are needed by those who can reach no other, while the asker has room elsewhere.
+func (b *bid) leftToStrict() bool {
+	return b.node.OnlyForStrict() && !nat.NeedsOpen(b.asker) && !b.node.Position.IsRoot()
+}
+
 // slowMoves counts the children that were asked to make way for a successor, and have not gone in the usual time.
 // A far one is given longer, but it may well stay, so its room is not given away meanwhile.
-// It also counts the trials that have had their time and are not called off yet, as when the node wakes from a pause.
+// It also counts those whose successor's trial has had its time and is not called off yet, as when the node wakes from a pause.
 func (b *bid) slowMoves() int {
 	if b.node.Account.Overdraft() == 0 || b.many() {
 		return 0
 	}
 	return b.count(func(ch *child) bool {
-		return ch.lease.MovesSlowly(b.now) || ch.onTrial() && ch.lease.WaitsInVain(b.now)
+		successor := b.holderOf(ch.lease.Successor())
+		return ch.lease.MovesSlowly(b.now) || successor != nil && successor.onTrial() && successor.lease.WaitsInVain(b.now)
 	})
+}
+
+// keptForNeedy reports whether many viewers that can reach this node have found no place.
+func (b *bid) keptForNeedy() bool {
+	needy := b.node.Bulletins.Newest.Needy
+	return needy != 0 && needy&nat.ServedBy(new(b.node.Conns.NAT.Self())) != 0
 }
 
 // smallComesFirst reports whether the free upload is kept from joiners of the full picture, because viewers who were watching cannot even get the small one.
@@ -189,7 +217,7 @@ func (b *bid) mayBorrow() bool {
 		inHand -= n.Store.Behind(n.Store.From(b.Head))
 	}
 	needy := b.orphaned() && b.Intent == wire.Need && b.Rank.Size <= 1 && (b.Rank.Slots == 0 || b.Self.Room == 0 || b.room() > 0)
-	return (needy || b.heavy()) && n.Account.MayLend(b.rank(), inHand)
+	return (needy && !b.regrows() || b.heavy()) && n.Account.MayLend(b.rank(), inHand)
 }
 
 // adoptee returns the leaf that gives its place to a peer which brings room, on a relay that is living on credit. That is the
@@ -208,10 +236,14 @@ func (b *bid) adoptee() (leaf *child) {
 
 // addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.
 func (b *bid) addsRoom(holder *child) bool {
-	if b.Intent != wire.Join && b.Intent != wire.Need || b.Self.Room == 0 {
+	reloaded := b.Intent == wire.Rescue && b.Newcomer && b.Head == 0 // one of its own children may have taken its slot
+	if b.Intent != wire.Join && b.Intent != wire.Need && !reloaded || b.Self.Room == 0 {
 		return false
 	}
 	if b.Intent == wire.Join && (!b.mayTry(b.now, &b.Self.Contact) || !promotion.MaySink(&holder.rank, b.node.Position.Depth())) {
+		return false
+	}
+	if b.Intent == wire.Join && b.owedToStrict() > 0 { // a leaf can leave that room to a phone, and a branch hardly can
 		return false
 	}
 	// One slot only makes room for the asker itself. That is not worth the time of children that have none to spare.

@@ -26,3 +26,17 @@ func TestATrialThatHasHadItsTimeStillTakesASlot(t *testing.T) {
 		}
 	}
 }
+
+func TestATrialThatHasHadItsTimeTakesOnlyOneSlot(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	d := withOneChild(now, new(picturesSent), chunk.Full, 1, 0)
+	d.node.Uplink.Declare(3500 * unit.Kbps) // three slots
+	holder, joiner := d.Children.list[0], &child{link: &link{Conn: new(conn.Conn)}}
+	d.node.Account.Grant(now, &joiner.lease, ledger.Rank{Claim: ledger.Joining}, ledger.Adopting, &holder.lease)
+	d.Children.add(now, joiner)
+	holder.lease.Invite(now)
+	orphan := bid{Children: &d.Children, Attach: &wire.Attach{Intent: wire.Need}, now: now.Add(7 * time.Second)}
+	if !orphan.hasSlot() {
+		t.Error("two children take three slots")
+	}
+}

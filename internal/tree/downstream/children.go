@@ -47,6 +47,8 @@ type child struct {
 	// failedMoves counts the joiners that it could not move below.
 	failedMoves int
 
+	hollowUntil unit.Instant // it is looking back, and needs no video
+
 	audit audit
 	told  lastHeartbeat
 }
@@ -98,11 +100,14 @@ type Children struct {
 	delivered    int
 	doubtedUntil unit.Instant
 	displacedAt  unit.Instant // when a child last had to give way
+	collapse     collapse
 	distrusted   local.Blocklist
 	waryUntil    unit.Instant // a trial has failed lately
 	awaited      awaited
+	away         away
 	tickets      *permit.Tickets // nil unless the node has been an origin
 
+	phonesBelow bool          // some in the subtree, which includes this node, have children
 	leafDelay   time.Duration // how far a leaf may fall behind this node
 	steadySince unit.Instant  // the tree has been full since then, and the children have kept up
 }

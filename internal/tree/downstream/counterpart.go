@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/lane"
 )
 
@@ -36,6 +37,21 @@ func (d *Downstream) HeardAt() (last unit.Instant) {
 		}
 	}
 	return last
+}
+
+// ReachedAt returns when a child of the node or of its counterpart last said that more had reached it, and how many peers at least have ever said so.
+// One peer is left out.
+func (d *Downstream) ReachedAt(except identity.ID) (last unit.Instant, peers int) {
+	for _, picture := range [...]*Downstream{d, cmp.Or(d.counterpart, d)} {
+		count := 0
+		for _, ch := range picture.Children.list {
+			if ch.link.gotAt != 0 && ch.id() != except {
+				last, count = max(last, ch.link.gotAt), count+1
+			}
+		}
+		peers = max(peers, count)
+	}
+	return last, peers
 }
 
 // tellUplink says how badly the uplink is needed, and lets a figure that was cut grow back. The full node speaks for both.

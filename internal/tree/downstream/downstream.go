@@ -126,6 +126,8 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		if l.InUse() {
 			d.TimeProbe(now, c, m)
 		}
+	case *wire.Hollow:
+		l.onHollow(now, m)
 	case *wire.Bye:
 		d.onBye(now, l, m)
 	}
@@ -155,6 +157,9 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	wasChild := l.child != nil
 	awaited := wasChild && l.child.lease.Successor() != nil
+	if wasChild && m.Away != 0 && l.child.settled() && l.child.staying() {
+		d.Children.keepFor(now, &l.Peer.Contact, m.Away)
+	}
 	d.node.Conns.Drop(now, l.Conn)
 	if wasChild && m.Failed && d.Children.Staying() == 0 && (d.counterpart == nil || d.counterpart.Children.Staying() == 0) {
 		d.source.Deserted(now)
@@ -202,6 +207,8 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	d.Children.promises = slices.DeleteFunc(d.Children.promises, func(p promise) bool { return now >= p.until })
+	d.Children.noteAbsences(now)
+	d.Children.noteCollapse(now)
 	n.RendezvousClients = d.requests.clients(wire.Rendezvous)
 	d.Subtree.booked = d.requests.booked(wire.Standby, d.Subtree.booked) || d.requests.booked(wire.Rendezvous, d.Subtree.booked)
 	d.Subtree.TakesClients = n.MostClients(wire.Rendezvous) > n.Limits.MaxClients && !d.requests.booked(wire.Rendezvous, false)

@@ -63,7 +63,9 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		m.Fallbacks = slices.DeleteFunc(m.Fallbacks, func(o wire.Offer) bool { return int(o.Room)*orphansPerSlot < st.children.Len() })
 	}
 	if ch.rank.Slots > 0 || ch.rank.Size > 1 || ch.summary == nil || p.Scarce&nat.ServedBy(new(st.node.Conns.NAT.Self())) != 0 {
-		m.Outside = st.around(now, ch)
+		if m.Outside = st.around(now, ch); st.node.Hidden() { // the child would name it to its own children
+			m.Outside = m.Outside[1:]
+		}
 	}
 	return m
 }

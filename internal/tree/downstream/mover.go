@@ -120,16 +120,19 @@ func (mv *mover) shed(now unit.Instant) {
 	}
 }
 
-// clearOpenHost asks some small children that others could feed to move, while viewers that only open hosts can feed are short of room.
+// clearOpenHost asks children that others could feed to move, while viewers that only open hosts can feed need their room for the small picture.
 func (mv *mover) clearOpenHost(now unit.Instant) {
-	const oneIn = 12
-	n := mv.node
-	if !n.Small() || now < mv.clearAt || n.Position.Short&(wire.StrictIPv4.Set()|wire.OverIPv4.Set()) != wire.StrictIPv4.Set() || !n.Conns.NAT.Open() {
+	n, count := mv.node, mv.toClear()
+	if now < mv.clearAt || count <= 0 {
 		return
 	}
-	mv.clearAt = now.Add(tuning.MoveTime)
-	count := min(1+mv.children.Len()/oneIn, tuning.ManyChildren)
-	easy := func(ch *child) bool { return ch.movable(&nat.AnyHome) && ch.rank.Size < tuning.LargeSubtree }
+	mv.clearAt, count = now.Add(tuning.MoveTime), min(count, tuning.ManyChildren)
+	easy := func(ch *child) bool {
+		if n.Small() { // its branches bring it the permits for joiners
+			return ch.movable(&nat.AnyHome) && ch.rank.Size < tuning.LargeSubtree
+		}
+		return ch.movable(&nat.AnyHome) && ch.rank.Size <= tuning.LargestToVacate && n.Store.Behind(ch.out.Next(n.Store)) <= tuning.PriorityBacklog
+	}
 	candidates := mv.children.lowest(count, easy)
 	for range count {
 		ch := candidates.firstToGo(easy)
@@ -138,6 +141,24 @@ func (mv *mover) clearOpenHost(now unit.Instant) {
 		}
 		mv.invite(now, ch, mv.placeOfItsOwn(now, ch)...)
 	}
+}
+
+// toClear returns how many are asked at once.
+func (mv *mover) toClear() int {
+	const oneIn = 4
+	if mv.node.OnlyForStrict() {
+		return 1 + mv.children.Len()/oneIn
+	}
+	return mv.children.owedToStrict()
+}
+
+// owedToStrict returns how many of the full picture's children hold room that an open host is to keep for the small one.
+func (cs *Children) owedToStrict() int {
+	n := cs.node
+	if n.Small() || !n.StrictArePressed() || !n.Conns.NAT.Open() || n.Position.IsRoot() {
+		return 0
+	}
+	return max(0, n.Account.Booked()-n.Slots())
 }
 
 // movesDue returns how many of the children beyond the slots are asked to move together. A server may owe the small picture hundreds of slots.
@@ -168,7 +189,8 @@ func (mv *mover) placeOfItsOwn(now unit.Instant, ch *child) []wire.Offer {
 	if mv.counterpart == nil || ch.rank.Size >= tuning.LargeSubtree || !mv.node.Conns.NAT.Open() {
 		return nil
 	}
-	return mv.subtree.TakePermit(now, nil, permit.Want{Asker: &ch.link.Peer.Contact, Closed: wire.StrictIPv4.Set(), First: true})
+	offers := mv.subtree.TakeGuestsPermit(now, nil, &ch.link.Peer.Contact)
+	return mv.subtree.TakePermit(now, offers, permit.Want{Asker: &ch.link.Peer.Contact, Closed: wire.StrictIPv4.Set(), First: true, Lot: mv.subtree.LotFor(&ch.link.Peer.Contact)})
 }
 
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
@@ -190,10 +212,16 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 	switch {
 	case l.State() == ledger.Evicted && l.Left(now) <= 0 && n.Uplink.Limit != 0 && n.Uplink.Limit < n.Rate:
 		n.Conns.Close(now, ch.link.Conn) // the owner has switched relaying off, so what is left can never feed it
+	case l.MustGo() && n.Full().Allowance.Relaying != local.Relays && now.Sub(n.Full().Allowance.Since) > tuning.HandOverLimit:
+		n.Conns.Close(now, ch.link.Conn)
+	case n.IsPhone() && now.Sub(ch.link.HeardAt) > mv.children.timeout() && n.Rounds.Since(now) < 2*tuning.SlowRound:
+		n.Conns.Close(now, ch.link.Conn)
 	case ch.summary == nil && now.Sub(l.Since()) > tuning.SettleTime:
 		n.Conns.Close(now, ch.link.Conn)
 	case l.WaitsInVain(now):
 		mv.callOff(now, ch)
+	case l.State() == ledger.Evicted && l.Left(now) <= 0 && n.OverProcessor():
+		n.Conns.Close(now, ch.link.Conn) // the line has room to go on feeding it, but that would take the time that the others need
 	}
 }
 

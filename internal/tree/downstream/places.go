@@ -1,6 +1,7 @@
 package downstream
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"umbra/internal/base/unit"
@@ -20,9 +21,10 @@ func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Wa
 		w.Spared |= wire.StrictIPv4.Set()
 	}
 	w.Evenly = st.node.Position.Short&^w.Closed != 0 && !w.First
-	if st.node.Small() {
+	w.Via = st.node.Conns.NAT.Self().Addr
+	if st.node.Small() || w.Lot != nil {
 		w.Spared |= wire.StrictIPv4.Set()
-		w.Lot, w.Via = st.node.Rand, st.node.Conns.NAT.Self().Addr
+		w.Lot = st.node.Rand
 		w.Backstop = len(offers) > 0
 	}
 	if o, ok := st.Pool.Take(now, w); ok {
@@ -31,15 +33,33 @@ func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Wa
 	return offers
 }
 
+// LotFor returns the lot by which a viewer that must move gets its places, or nil if it gets the highest. In a crowd, all would try the same
+// few, and each refusal costs a browser seconds. A leaf loses nothing by going deeper.
+func (st *Subtree) LotFor(mover *wire.Contact) *rand.Rand {
+	if st.node.Counterpart == nil || st.node.Position.Audience <= tuning.StandbyCrowd || mover.Features.Has(wire.Branch) {
+		return nil
+	}
+	return st.node.Rand
+}
+
 // redirect returns places for a peer that has been refused. Many others are
 // told what suggest knows, so a leaf first gets a permit, which is all that a joiner can use.
 func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, m *wire.Attach) (offers []wire.Offer) {
 	w := permit.Want{Asker: asker, First: m.Intent != wire.Join || m.Rank.Slots > 0}
 	if !w.First {
-		w.Closed = st.node.Closed()
+		w.Closed = st.node.Closed() | st.node.Bulletins.Newest.Needy
+	}
+	if m.Intent != wire.Join {
+		w.Lot = st.LotFor(asker)
 	}
 	if m.Rank.Size <= 1 && (m.Intent != wire.Join || m.Permit != wire.Permit{}) {
 		offers = st.TakePermit(now, []wire.Offer{{Contact: wire.Contact{ID: st.node.ID}}}, w)[1:]
+	}
+	if m.Intent != wire.Join {
+		offers = st.TakeGuestsPermit(now, offers, asker)
+	}
+	if len(offers) > 0 && m.Intent == wire.Need && offers[0].Features.Has(wire.FeedsLeaves) { // all who are refused here hear of the same highest places
+		offers = st.TakePermit(now, offers, w)
 	}
 	if len(offers) > 0 && st.node.Small() && st.node.Position.Audience > tuning.LargeCrowd { // the highest places are long gone
 		return offers
@@ -87,7 +107,9 @@ func (st *Subtree) suggest(rank *wire.Rank, peer *wire.Contact, ch *child) []wir
 	addFree(n.Position.Outside.All()...)
 	addFree(st.source.Fallbacks()...)
 	n.Rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
-	slices.SortStableFunc(offers, local.ByDepth)
+	if st.LotFor(peer) == nil {
+		slices.SortStableFunc(offers, local.ByDepth)
+	}
 	return offers[:min(len(offers), wire.MaxOffers)]
 }
 
@@ -105,7 +127,7 @@ func (st *Subtree) RandomPlace(now unit.Instant) (wire.Place, bool) {
 		if ch := st.children.weakest(func(ch *child) bool { return ch.summary != nil }); ch != nil {
 			own.Holder = ch.rank
 		}
-		return own, true
+		return own, !st.node.Hidden()
 	}
 	s := children[i].summary
 	if !children[i].counts() || len(s.Places)+len(s.Fallbacks) == 0 {

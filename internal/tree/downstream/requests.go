@@ -30,7 +30,9 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 	r.node.Conns.Described(l.Conn, m.Self.Contact)
 	reply := &wire.Reply{Try: m.Try, Observed: l.Peer.Addr, Depth: uint8(r.node.Position.Depth())}
 	if !m.Intent.Feeds() {
-		reply.Answer = r.grantClient(l, m)
+		if reply.Answer = r.grantClient(l, m); l.client == wire.Rendezvous {
+			r.subtree.noteGuest(now, &l.Peer.Contact, m.Self)
+		}
 	} else if reply.Answer = r.grantStream(now, l, m); reply.Answer == wire.Granted {
 		reply.Heartbeat, reply.Swap = r.subtree.heartbeat(now, l.child), l.child.lease.Predecessor() != nil
 	} else if reply.Answer == wire.Full && m.Intent != wire.Climb {
@@ -51,7 +53,9 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	case !r.source.CanServe(now, m):
 		return wire.Stale
 	}
+	returns := r.children.away.back(l.Peer.ID)
 	if ch := r.children.named(l.Peer.ID); ch != nil {
+		returns = m.Newcomer && ch.settled() && !ch.lease.MustGo() && ch.lease.Successor() == nil
 		// It has restarted, or has a new address. If the old one still runs, it goes on sending its subtree's counts, so the connection stays.
 		r.children.remove(ch)
 		ch.link.replaced = true
@@ -64,7 +68,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	} else {
 		r.children.measure()
 	}
-	b := bid{Children: r.children, Attach: m, now: now, asker: &l.Peer.Contact}
+	b := bid{Children: r.children, Attach: m, now: now, asker: &l.Peer.Contact, returns: returns && m.Intent >= wire.Rescue}
 	if r.mover.counterpart != nil {
 		b.counterpart = r.mover.counterpart.children
 	}
@@ -109,7 +113,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	if renewal { // the limit comes and goes with the joiners
 		most = max(most+most/2, n.Limits.MaxClients)
 	}
-	if n.Quitting || r.clients(m.Intent) >= most {
+	if n.Quitting || r.clients(m.Intent) >= most || m.Intent == wire.Standby && !n.MayFeed(l.Peer.Addr) {
 		return wire.Full
 	}
 	if m.Intent == wire.Standby {

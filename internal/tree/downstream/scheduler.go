@@ -203,12 +203,16 @@ func (s *scheduler) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
 	if shape.LongestTrain != 0 {
 		n.Uplink.Rest() // making up for a late timer would be a burst too
 	}
+	if ch.hollow(now) {
+		slice = slice.Hollow()
+	}
 	if ch.out.Take(slice, shape, &data) {
 		n.Counters.Repairs += int(data.Count)
 	}
 	data.Head = n.Store.Head()
 	sent := n.Conns.SendData(now, ch.link.Conn, data)
 	ch.path.Charge(now, sent.Size(), n.Rate)
+	n.Full().RelayedBytes += int64(sent.Size())
 	ch.out.Sent(sent)
 	ch.servedAt = now
 	s.lineUp(now, ch)
@@ -281,6 +285,9 @@ func (s *scheduler) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.In
 		return next.Time
 	case ch.leaf() && ch.lease.State() == ledger.Pressed,
 		ch.leaf() && !ch.lease.MustGo() && (backlog < tuning.PriorityBacklog || backlog <= s.children.mayTrail(ch) && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
+		return s.leafTurn(now, ch)
+	// When the whole crowd is late, the large branches catch up first.
+	case s.node.Bulletins.Newest.Delay != 0 && !ch.lease.MustGo() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && backlog <= s.children.mayTrail(ch)-(tuning.Low-tuning.EnoughToMove):
 		return s.leafTurn(now, ch)
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
 	case ch.lease.Leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():

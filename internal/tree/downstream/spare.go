@@ -69,7 +69,9 @@ func (cs *Children) needLasts(now unit.Instant) bool {
 }
 
 // free returns the slots that joiners and climbers may have.
-func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
+func (cs *Children) free(now unit.Instant) int {
+	return max(0, cs.unused(now)-cs.missing(now)-len(cs.away.children))
+}
 
 // unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
 func (cs *Children) unused(now unit.Instant) int {
@@ -143,7 +145,7 @@ func (cs *Children) noteBacklog(now unit.Instant, among group) {
 func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 	store := cs.node.Store
 	late := func(ch *child) bool {
-		return ch.counts() && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own-store.Behind(store.From(ch.out.Head())) < tuning.Slipping
+		return ch.counts() && !cs.lateAnyway(now, ch) && !cs.beyondHelp(now, ch) && now.Sub(ch.lease.Since()) > tuning.LateChildAfter && own-store.Behind(store.From(ch.out.Head())) < tuning.Slipping
 	}
 	// A large crowd that is not short has room elsewhere for a late child. When all of it is late, as under a sagging origin, nobody could join.
 	p := &cs.node.Position

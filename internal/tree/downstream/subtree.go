@@ -10,6 +10,7 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/ledger"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/permit"
@@ -33,6 +34,7 @@ type Subtree struct {
 	children    *Children
 	counterpart *Subtree // in the other picture's tree, or nil
 	ownWait     waitlist.Branch
+	guests      permit.Pool // of the relays that the node introduces
 
 	totals  wire.Totals
 	evicted uint32 // of totals.Size, those who hang below a child that the upload does not feed, or are one
@@ -76,7 +78,7 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 	if st.booked {
 		o.Features |= wire.Booked
 	}
-	if hasRoom && !st.node.Quitting {
+	if hasRoom && !st.node.Quitting && !st.node.Hidden() {
 		o.Free, o.Room = uint16(st.children.free(now)), uint16(max(0, st.children.room()))
 		if st.children.backlogged(now) {
 			o.Room = o.Free
@@ -131,14 +133,24 @@ func (st *Subtree) roomFailed(ch *child) bool {
 func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	n, self, fed := st.node, st.SelfOffer(now), uint32(st.Fed())
 	t.Slots, t.Safe = uint32(n.UsualSlots()), uint32(n.SafeSlots())
+	if n.Hidden() {
+		t.Slots, t.Safe = fed, fed
+	}
 	if !n.Position.IsRoot() {
 		t.Widest = fed
+	}
+	if n.IsPhone() {
+		t.BelowPhones = uint16(fed)
 	}
 	for class := range nat.ServedBy(&self.Contact).All {
 		if c := &t.Classes[class]; self.Reachable() && !n.Position.OnTrial {
 			c.Usual, c.Fed, c.Room, c.Free = t.Slots, fed, uint32(self.Room), uint32(self.Free)
+			if n.IsPhone() { // room stays short for as long as the others alone would be
+				c.Usual = 0
+			}
 		}
 	}
+	st.guests.Expire(now)
 	st.children.sort()
 	st.evicted = 0
 	for _, ch := range st.children.list {
@@ -155,6 +167,10 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 			}
 		}
 	}
+	st.children.phonesBelow = t.BelowPhones > 0
+	if self.Room > self.Free {
+		self.Free = min(self.Room, max(self.Free, uint16(st.children.freeSoon(now))))
+	}
 	st.totals, self.Free = t, st.permitsFor(now, self)
 	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
 		self.Permit = n.Permits.Batch(now)
@@ -169,7 +185,7 @@ func (st *Subtree) permitsFor(now unit.Instant, self wire.Offer) uint16 {
 	switch {
 	case !st.source.Behind(now):
 		return self.Free
-	case st.source.InHand(now) < tuning.NoPermits:
+	case st.source.InHand(now) < tuning.NoPermits && !(st.node.Small() && st.node.LateLikeAll(playout.MostInHand-st.source.InHand(now))):
 		return 0
 	}
 	return self.Free - min(self.Free, tuning.KeptForLate)
@@ -216,7 +232,7 @@ func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 		return &wire.Place{Offer: self}
 	}
 	ch := easiest(cs.newest().weakest)
-	if ch == nil || !self.Reachable() || cs.Len()-cs.Staying() >= cs.movesAtOnce() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
+	if ch == nil || st.node.Hidden() || !self.Reachable() || cs.Len()-cs.Staying() >= cs.movesAtOnce() || cs.room() < 0 || cs.owedToStrict() > 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
 		return nil
 	}
 	return &wire.Place{Offer: self, Holder: ch.rank}

@@ -141,7 +141,9 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 
 // act makes the node the root of the tree.
 func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lead) {
-	lead.Run, lead.Pair, lead.Shown, lead.EndUnsure = b.clock.run, b.pair, b.shown, b.endUnsure
+	lead.Expected = func(now unit.Instant) int { return b.cfg.Decisions.Expectation().Due(now) }
+	lead.Partner = func() identity.ID { return b.partner.last.From }
+	lead.Run, lead.Pair, lead.Shown, lead.EndUnsure, lead.Apart = b.clock.run, b.pair, b.shown, b.endUnsure, b.apart
 	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
 	if b.clock.run == 0 {
 		b.late.born = SignedClock{Run: b.origin.Run(), Birth: ClockBirth{now, b.cfg.Reserved}}
@@ -248,6 +250,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	cfg.Restarted = true
 	lacked, began := e.resumeAt(now, why)
 	plan := b.Feed.buffer.Succeed(now, b.highestEpoch(), lacked, began, why == OriginSilent || why == OriginLeft)
+	plan.FromBridge = e.newest.Bridge && e.newest.Pos.Epoch() == e.epoch
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
 		former := b.clock.run
 		b.clock.run = 0 // viewers are on a clock that this node has not been set by
@@ -282,6 +285,7 @@ func (b *Broadcaster) pair() *wire.Pair {
 	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
 		m.Addr, m.Acts = b.partner.linkAddr(), false
 	}
+	m.Addr = b.relay.Node().Published(m.Addr)
 	return m
 }
 
@@ -386,7 +390,7 @@ func (b *Broadcaster) Mapped(local unit.Instant, addr netip.AddrPort) {
 }
 
 // SpareRate implements Node.
-func (b *Broadcaster) SpareRate() unit.Rate { return b.role().SpareRate() }
+func (b *Broadcaster) SpareRate() unit.Rate { return b.relay.Node().ForArchive(b.role().SpareRate()) }
 
 // HandshakeRate implements Node.
 func (b *Broadcaster) HandshakeRate() unit.Rate { return b.role().HandshakeRate() }

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tuning"
 )
 
 // learnEndFor is how long an origin that has begun to act listens for an end or a reopening that it has missed.
@@ -161,6 +162,11 @@ func (b *Broadcaster) ExpectsPartner() bool {
 func (b *Broadcaster) endUnsure(now unit.Instant) bool {
 	overdue := b.EndUntold() && now.Sub(b.Date(b.unconfirmed.endMadeAt)) > unheardAfter
 	return b.ExpectsPartner() && (overdue || !b.partner.present(now))
+}
+
+// apart reports whether the other origin has been silent for long enough to have ended the show unheard.
+func (b *Broadcaster) apart(now unit.Instant) bool {
+	return b.ExpectsPartner() && (b.partner.heardAt == 0 || now.Sub(b.partner.heardAt) > tuning.ApartAfter)
 }
 
 // reopenKnownEnd carries out BroadcasterConfig.Reopen.

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -187,6 +188,9 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 	store := b.relay.Node().Store
 	if next := store.At(furthest); next != nil && store.Tip().Time.Sub(next.Time) > tuning.LateAtTakeover {
 		m.Lacked = next.Seq
+	}
+	if b.origin != nil && furthest != 0 {
+		m.Lacked = cmp.Or(b.origin.Slicer.FirstUncrossed(furthest), m.Lacked)
 	}
 	return m
 }

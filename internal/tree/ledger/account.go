@@ -118,10 +118,12 @@ func (a *Account) Owes() bool { return a.count(isOwed) > 0 }
 // MayLend reports whether the leaves have the credit for one more child, which has the given time in hand.
 // They have none while a child has been told that it cannot stay.
 func (a *Account) MayLend(rank Rank, inHand time.Duration) bool {
+	return !a.Ledger.anyTold() && a.Bears(rank, inHand)
+}
+
+// Bears is MayLend for a child that was here until just now. It need not wait for those who have been told to go.
+func (a *Account) Bears(rank Rank, inHand time.Duration) bool {
 	b := a.Ledger
-	if b.anyTold() {
-		return false
-	}
 	sum, loan := b.sum(), Lease{rank: rank, inHand: inHand}
 	sum.add(loan.tally(), a.Cost)
 	return sum.lasts(b.Budget, tuning.LoanLasts)

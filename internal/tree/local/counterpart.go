@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/reserve"
 	"umbra/internal/tuning"
 )
 
@@ -75,6 +76,9 @@ func (n *Node) Allot(m *wire.SignedBulletin) {
 
 // OwesSmall reports whether the small picture's tree needs upload of this node's, which must be the full one.
 func (n *Node) OwesSmall() bool {
+	if n.spared() || n.Counterpart != nil && n.Counterpart.BelowPhone {
+		return false
+	}
 	cost := n.Tuning.SafeCost
 	whole := n.offeredBeside(0, cost)
 	remainder := n.budget() - tuning.Feed(n.Rate, cost)*unit.Rate(whole)
@@ -109,6 +113,9 @@ func (n *Node) worthKeeping(whole int) float64 {
 
 // allotted returns the slots of the node's own picture. The full one has the whole slots that are not kept, and the small one all the rest.
 func (n *Node) allotted(cost float64) int {
+	if n.spared() {
+		return 0
+	}
 	if !n.Small() {
 		whole := n.offeredBeside(0, cost)
 		if n.Counterpart == nil && !n.allotment.offered {
@@ -147,6 +154,16 @@ func (n *Node) leftToCounterpart() int {
 		return max(n.counterpartsChildren(), full.Limits.MinSlots)
 	}
 	return n.counterpartsChildren()
+}
+
+// OnlyForStrict reports whether the node is an open host in the small tree, and only the viewers that need such a host are short of room there.
+func (n *Node) OnlyForStrict() bool {
+	return n.Small() && n.Position.Short&(wire.StrictIPv4.Set()|wire.OverIPv4.Set()) == wire.StrictIPv4.Set() && n.Conns.NAT.Open()
+}
+
+// StrictArePressed reports whether the origin wants more kept for the small picture at open hosts than elsewhere.
+func (n *Node) StrictArePressed() bool {
+	return n.Bulletins.Signed != nil && reserve.Pressed(&n.Bulletins.Signed.Kept).Has(wire.StrictIPv4)
 }
 
 // SpareUpload returns the upload that the children of both pictures leave.

@@ -10,6 +10,8 @@ const (
 	handshakeShare = 0.2
 	// leastHandshakeShare is the part that they always get. It fits beside the stream at a full node, whose queue must still be able to reach it.
 	leastHandshakeShare = 0.03
+	// servedHandshakeShare is all that they get at an origin that has servers. With its answers, that is about its reserve.
+	servedHandshakeShare = 0.02
 )
 
 // Unlimited stands for an upload whose top is not known.
@@ -24,6 +26,8 @@ func (n *Node) HandshakeRate(spare unit.Rate) unit.Rate {
 	}
 	rate := upload.Times(handshakeShare)
 	switch {
+	case n.Served():
+		return max(upload.Times(servedHandshakeShare), tuning.StrangerFloor)
 	case n.Position.IsRoot() && n.Counterpart != nil && n.Crowd() > tuning.MostCallers: // such a crowd has servers to ask
 		rate = 0
 	case n.Uplink.Reduced():

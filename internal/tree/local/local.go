@@ -27,6 +27,7 @@ type Node struct {
 	Rand   *rand.Rand
 
 	Broadcast wire.BroadcastTag
+	Sheltering
 
 	Store *playout.Store
 	// Rate is the stream's. It is zero until known.
@@ -36,6 +37,8 @@ type Node struct {
 	Counterpart *Node
 	// Named says that the node is a server which viewers know by its address: from the roster, or else from the link.
 	Named bool
+	// HasServers says that the node is an origin whose servers run, as far as it knows.
+	HasServers bool
 	// Serving are the servers that viewers are assigned to. Only a server's full node knows them.
 	Serving    []wire.Server
 	ownServers []netip.AddrPort
@@ -64,6 +67,11 @@ type Node struct {
 	Line wire.Line
 	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.
 	MostChildren *int
+	// Allowance and RelayedBytes are the process's, and only its full node has them.
+	Allowance    Allowance
+	RelayedBytes int64
+	// BelowPhone says that the parent feeds only leaves, so that the node has no slots.
+	BelowPhone bool
 	// Narrow says that the node's downlink has little room beside the stream. Others' bursts would delay it.
 	Narrow bool
 	// Stall is how long the node's line has lately held datagrams back. They then arrive faster than the line carries them.
@@ -76,6 +84,10 @@ type Node struct {
 	KeepsArchiveSlot bool
 	// Favoured, unless it is zero, gets a slot however full the node is, if it has lost its parent. It is the other origin, when that has the larger upload.
 	Favoured identity.ID
+	// Replays says that the viewer has had no place in either tree, and gets the past from others. It can pass that on too.
+	Replays bool
+	// OnlyReplays says that it wants none either.
+	OnlyReplays bool
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

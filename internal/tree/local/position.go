@@ -78,3 +78,10 @@ func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
 
 // Closed returns the classes whose permits only the origin gives to a joiner that brings no room.
 func (n *Node) Closed() wire.ReachClasses { return n.Position.Short &^ n.Bulletins.Newest.Enough }
+
+// LateLikeAll reports whether the whole crowd is about as late as a node with the given lateness. No other parent would be far
+// enough ahead then, and a search would take the little upload with which the tree catches up.
+func (n *Node) LateLikeAll(lateness time.Duration) bool {
+	delay := n.Bulletins.Newest.Delay
+	return delay != 0 && lateness < delay+tuning.SlowLead
+}

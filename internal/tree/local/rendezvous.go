@@ -8,7 +8,10 @@ import (
 
 const (
 	// uploadPerClient is enough for the handshakes of the browsers that are introduced to one rendezvous client, even while the stream leaves little.
-	uploadPerClient = 350 * unit.Kbps
+	// One takes 13 kbit, so leastHandshakeShare of this pays for one in 4 s. journal/phones-that-relay.md has the measurements.
+	uploadPerClient = 120 * unit.Kbps
+	// easyUploadPerClient takes its place outside a crowd, where introducers do not run out.
+	easyUploadPerClient = 350 * unit.Kbps
 	// mostClients keeps those handshakes within what a processor does.
 	mostClients = 700
 	// leastClients lets even the weakest open peer time a few joiners.
@@ -23,6 +26,9 @@ func RendezvousClientsOn(upload unit.Rate) int { return min(int(upload/uploadPer
 // MostClients returns how many peers may use the node as their standby, or as their rendezvous peer.
 // Each dial to a rendezvous client costs its rendezvous peer a handshake. So in a crowd, open peers take rendezvous clients in proportion to their upload, less what their joiners need.
 func (n *Node) MostClients(kind wire.Intent) int {
+	if n.Full().Allowance.Relaying != Relays {
+		return 0
+	}
 	crowd := n.Counterpart != nil && n.Position.Audience > tuning.StandbyCrowd
 	if kind == wire.Rendezvous && n.Position.IsRoot() && n.Counterpart != nil && n.Position.Audience > tuning.LargeCrowd {
 		return leastClients
@@ -30,9 +36,12 @@ func (n *Node) MostClients(kind wire.Intent) int {
 	if kind != wire.Rendezvous || n.Position.IsRoot() || !n.Conns.NAT.Open() {
 		return n.Limits.MaxClients
 	}
-	most := RendezvousClientsOn(n.Uplink.Capacity()) - clientsPerJoiner*n.Full().Joiners
+	upload, forJoiners := n.Uplink.Capacity(), clientsPerJoiner*n.Full().Joiners
 	if !crowd {
-		return max(n.Limits.MaxClients, most)
+		return max(n.Limits.MaxClients, min(int(upload/easyUploadPerClient), mostClients)-forJoiners)
 	}
-	return max(leastClients, most-n.Counterpart.RendezvousClients)
+	if n.Full().Named { // its own joiners are connected to it already, so they dial its clients without a handshake
+		forJoiners = 0
+	}
+	return max(leastClients, RendezvousClientsOn(upload)-forJoiners-n.Counterpart.RendezvousClients)
 }

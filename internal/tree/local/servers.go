@@ -15,6 +15,11 @@ func (n *Node) Crowd() uint32 {
 	return n.Position.Audience + n.Counterpart.Position.Audience
 }
 
+// Served reports whether the node is an origin with two pictures, whose crowd can ask servers instead.
+func (n *Node) Served() bool {
+	return n.Position.IsRoot() && n.Counterpart != nil && n.Full().HasServers
+}
+
 // ServersFor returns the servers that are assigned to a viewer. Only a server knows any.
 func (n *Node) ServersFor(viewer netip.AddrPort) []wire.Server {
 	return roster.Assign(viewer.Addr(), n.Full().Serving)

@@ -46,7 +46,10 @@ func (n *Node) slotsOf(rate unit.Rate, cost float64) int {
 }
 
 // budget returns the upload that is counted for slots.
-func (n *Node) budget() unit.Rate { return n.Uplink.Capacity().Times(1 - n.Limits.Reserve) }
+func (n *Node) budget() unit.Rate {
+	upload := n.Uplink.Capacity()
+	return n.allowedUpload(upload.Times(1-n.Limits.Reserve) - n.keptForOrigin(upload))
+}
 
 // slotsBeside returns how many children the node's upload feeds beside so many of the counterpart's.
 func (n *Node) slotsBeside(others int, cost float64) int {
@@ -59,10 +62,21 @@ func (n *Node) offeredBeside(others int, cost float64) int {
 }
 
 func (n *Node) slotsLeft(left unit.Rate, others int, cost float64) int {
+	if n.BelowPhone {
+		return 0
+	}
 	if others > 0 {
 		left -= tuning.Feed(n.Counterpart.Rate, min(cost, n.Tuning.SafeCost)) * unit.Rate(others)
 	}
 	return max(0, min(n.slotsOf(left, cost), n.Allowed(n.Limits.MaxChildren)-others))
+}
+
+// WastedSlots returns how many children of the full picture the node would take, if it were not below a phone.
+func (n *Node) WastedSlots() int {
+	if !n.BelowPhone || n.Small() || !n.MayRelay() || n.spared() || nat.NeedsOpen(new(n.Conns.NAT.Self())) {
+		return 0
+	}
+	return n.Allowed(n.slotsOf(n.budget(), n.Tuning.SafeCost))
 }
 
 // safeCost returns the least that the node counts for a child that it takes for good.
@@ -96,6 +110,9 @@ func (n *Node) MostKept() int {
 // ForOrphans returns how many children the node offers to take, if they have lost their parents. One that is in need gets up to MostKept.
 // While whole slots are short, a small node offers none of the free ones, because one small child would spoil a slot for the full picture.
 func (n *Node) ForOrphans() int {
+	if n.spared() {
+		return min(n.Account.Counted(), n.MostKept())
+	}
 	if n.Small() && n.Counterpart.Position.Tight && !n.Conns.NAT.Open() {
 		return n.SafeSlots()
 	}
@@ -145,12 +162,4 @@ func (n *Node) ArchiveSlot() unit.Rate {
 	free := n.budget() - n.Account.Cost*unit.Rate(n.Account.Leases())
 	beside, _ := n.Account.Beside()
 	return min(free-beside, tuning.Feed(n.Rate, n.Tuning.SafeCost))
-}
-
-// Allowed returns slots, or MostChildren if that is less.
-func (n *Node) Allowed(slots int) int {
-	if most := n.Full().MostChildren; most != nil {
-		return min(slots, *most)
-	}
-	return slots
 }

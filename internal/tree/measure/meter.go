@@ -59,6 +59,21 @@ type Meter struct {
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
 func New(node *local.Node, viewer Viewer) *Meter { return &Meter{node: node, viewer: viewer} }
 
+// Figure returns what the line was last found to carry, or zero.
+func (m *Meter) Figure() unit.Rate {
+	if m.best == 0 {
+		return 0
+	}
+	return m.node.Uplink.Line()
+}
+
+// Resume takes the Figure from before the page was reloaded, so that the node has slots at once.
+func (m *Meter) Resume(now unit.Instant, upload unit.Rate) {
+	m.node.Uplink.Measured(upload, false)
+	m.best = upload
+	m.repeatLater(now)
+}
+
 // TimedBy reports whether a neighbour is timing this node.
 func (m *Meter) TimedBy(c *conn.Conn) bool {
 	return m.partner == c || slices.Contains(m.headroom.neighbours, c)
@@ -69,7 +84,7 @@ func (m *Meter) Running() bool { return m.prober != nil || m.headroom.test != ni
 
 // Due reports whether a measurement should start.
 func (m *Meter) Due(now unit.Instant) bool {
-	return now >= m.due && !m.node.Uplink.Declared() && !m.node.Uplink.Yielding() && m.node.Limits.MaxSlots > 0 && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
+	return now >= m.due && !m.node.Uplink.Declared() && !m.node.Uplink.Yielding() && m.node.MayRelay() && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
 }
 
 // allowed is false for most relays, because children wait while their parent measures.
@@ -133,6 +148,10 @@ func (m *Meter) nextRound() uint8 {
 
 // Advance sends the probes that are due, and returns when to call it next.
 func (m *Meter) Advance(now unit.Instant) unit.Instant {
+	if m.node.Full().Allowance.NoProbes {
+		m.stop()
+		m.headroom.test, m.headroom.neighbours = nil, nil
+	}
 	if m.headroom.test != nil {
 		return m.advanceHeadroom(now)
 	}

@@ -25,6 +25,9 @@ const handful = tuning.ProbedSlots / 2
 // backstopsPerUse is about how many backstops are handed out for each that takes a slot. The others are not counted as gone.
 const backstopsPerUse = 3
 
+// easyLots is how much likelier a relay is drawn that the viewer can dial without a new handshake at an introducer. In a rush those run out before the slots do.
+const easyLots = 8
+
 // mostOverbooked is how many permits an admitter draws by lot for one slot, if it has no others. Many go unused, and a chance is better than a referral.
 const mostOverbooked = 3
 
@@ -240,7 +243,7 @@ type Want struct {
 	First bool
 	// Lot, if it is not nil, chooses by chance, and numbers the permit by chance. Admitters that share a batch then seldom give out the same slot, and never the same permit.
 	Lot *rand.Rand
-	// Via, with Lot, is an introducer that the asker is connected to already.
+	// Via is an introducer that the asker is connected to already.
 	Via netip.AddrPort
 	// Backstop, with Lot, says that the asker will use the permit only if another fails.
 	Backstop bool
@@ -273,6 +276,9 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 		if w.Lot != nil && b.Via.IsValid() && b.Via != w.Via && slices.ContainsFunc(w.Except, func(o wire.Offer) bool { return o.Via == b.Via }) {
 			cost++ // one failed introducer would spoil both
 		}
+		if w.First && w.Lot == nil && !w.Batch && b.Features.Has(wire.FeedsLeaves) { // a leaf in need has time for few dials
+			cost -= b.lots(left, w.Via)
+		}
 		if w.Evenly && w.Lot == nil {
 			cost -= left
 		}
@@ -296,7 +302,7 @@ func (p *Pool) choose(w Want, match func(*batch) bool) (best *batch) {
 func (b *batch) lots(left int, via netip.AddrPort) int {
 	lots := 2*min(left, handful) - 1
 	if b.Via == via || !b.Features.Has(wire.Browser) {
-		lots *= 2
+		lots *= easyLots
 	}
 	return lots
 }

@@ -10,13 +10,13 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
-	"umbra/lab/knownbug"
 )
 
 // audience is an origin and viewers that relay nothing, on lines without loss or delay.
 type audience struct {
 	*home
 	members []*member
+	sends   func(wire.Packet) // if set, it sees what they send
 }
 
 type member struct {
@@ -50,6 +50,11 @@ func (a *audience) run(seconds int) {
 		a.above.sent = nil
 		for _, m := range a.members {
 			m.Advance(a.now)
+			for _, p := range m.line.sent {
+				if a.sends != nil {
+					a.sends(p)
+				}
+			}
 			m.line.deliverEach(a.now, a.origin)
 		}
 		a.now, a.passed = a.now.Add(step), a.passed+step
@@ -76,33 +81,6 @@ func TestAViewerThatStartsToSaveDataComesBeforeJoiners(t *testing.T) {
 	if s := first.Showing(a.now); s.Picture != chunk.Small {
 		t.Errorf("it shows %+v", s)
 	}
-}
-
-// A page starts afresh when it is reloaded, or comes back from the replay of a marker.
-func TestAViewerThatComesStraightBackHasItsPlace(t *testing.T) {
-	a := &audience{home: newHomeUnder(t, fastLine, 8*unit.Mbps)}
-	first := a.join()
-	a.run(5)
-	for range 4 {
-		a.join()
-	}
-	a.run(10)
-	if s := first.Showing(a.now); s.Picture != chunk.Full || s.State != playout.Live {
-		t.Fatalf("it shows %+v", s)
-	}
-	first.Quit(a.now)
-	a.run(5)
-	cfg := first.cfg
-	cfg.Played, cfg.Seed[1] = first.Played(), 1
-	first.Viewer = NewViewer(a.now, cfg, first.line)
-	a.run(20)
-	var seen error
-	if s := first.Showing(a.now); s.State != playout.Live {
-		t.Fatalf("it shows %+v", s)
-	} else if s.Picture == chunk.Small {
-		seen = fmt.Errorf("20 s after it came back, it shows %+v", s)
-	}
-	knownbug.Open(t, "While others wait, a page that is reloaded loses its place in the full picture.", seen)
 }
 
 // A joiner may be the keeper without which each new second has to wait too.
@@ -140,5 +118,29 @@ func TestSecondsThatWaitComeBeforeJoinersOnceTheArchiveKeepsUp(t *testing.T) {
 	a.origin.Full.Acting().SetArchiving(false, true)
 	if a.run(20); inFull() != 3 {
 		t.Errorf("%d viewers have the three slots after those were archived", inFull())
+	}
+}
+
+// If another viewer leaves the small picture at the same time, only this word shows the origin that its count may be off.
+func TestAViewerSaysOnceThatItHasComeToTheSmallPicture(t *testing.T) {
+	came := map[uint32]bool{}
+	a := &audience{home: newHome(t, fastLine), sends: func(p wire.Packet) {
+		if count, ok := p.Msg.(*wire.Count); ok {
+			for _, tally := range count.Tallies {
+				if tally.Came > 0 {
+					came[tally.Second] = true
+				}
+			}
+		}
+	}}
+	m := a.join()
+	a.run(10)
+	for turn := 1; turn <= 2; turn++ {
+		for _, save := range []bool{true, false} {
+			m.SaveData(a.now, save)
+			if a.run(15); len(came) != turn {
+				t.Fatalf("after %v it has come %d times, and has said so in the seconds %v", a.passed, turn, came)
+			}
+		}
 	}
 }

@@ -59,11 +59,24 @@ func (v *Viewer) Showing(now unit.Instant) Showing {
 	case v.waitsInSmall():
 		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.smallState, v.viewer.Lag(now), v.reason(now)
 	case v.screen.smallShows():
-		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.told, v.viewer.Lag(now), v.reason(now)
-		began = v.screen.lastSmall.began
+		s.Picture, s.State, s.Lag, s.Why = chunk.Small, v.screen.told, v.smallLag(now), v.reason(now)
+		if began = v.screen.lastSmall.began; v.small != nil && v.Full.HasLentSlot(now) {
+			began, _ = v.viewer.Began()
+		}
 	}
 	s.State, s.Lag = playout.Aged(s.State, s.Lag, now.Sub(began))
 	return s
+}
+
+func (v *Viewer) smallLag(now unit.Instant) time.Duration {
+	switch s := &v.screen; {
+	case s.lastSmall.Seq != s.bridged.Seq && v.viewer != nil:
+		return v.viewer.Lag(now)
+	case s.told == playout.Behind:
+		return now.Sub(s.lastSmall.began)
+	default:
+		return s.bridgedLag
+	}
 }
 
 // waitsInSmall reports whether only the small picture's node knows that the source is idle, because the full one has no place.
@@ -76,6 +89,8 @@ func (v *Viewer) reason(now unit.Instant) Reason {
 	switch {
 	case v.saving():
 		return SavingData
+	case v.screen.onBridge(now):
+		return SlowStream
 	case v.Full.ComesTooSlowly(now):
 		return slowReasons[v.Full.Blame()]
 	case v.screen.admitted && !v.choice.forwent:
@@ -100,7 +115,7 @@ func (v *Viewer) saving() bool { return v.choice.savingSince != 0 }
 
 // wantsSmall reports whether the viewer needs the small picture for its own screen.
 func (v *Viewer) wantsSmall(now unit.Instant) bool {
-	standsIn := v.screen.standsIn && (v.screen.fullShows() || !v.smallIsInTheWay(now))
+	standsIn := v.screen.standsIn && !v.screen.onBridge(now) && (v.screen.fullShows() || !v.smallIsInTheWay(now))
 	return v.screen.whole != nil || !v.cfg.Keeper && (standsIn || v.lacksFull(now))
 }
 
@@ -120,7 +135,7 @@ func (v *Viewer) lacksFull(now unit.Instant) bool {
 	case !v.screen.admitted:
 		return v.Full.ComesTooSlowly(now)
 	}
-	return v.Full.AtRisk(now)
+	return v.Full.AtRisk(now) && !v.Full.LendsSlot()
 }
 
 // choose lets the small picture onto the screen while the full one is lacking. It gives the full picture up for a user who saves data, once the small one can take over.

@@ -14,7 +14,6 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 	"umbra/internal/tree/failover"
-	"umbra/lab/knownbug"
 )
 
 const (
@@ -425,11 +424,12 @@ func TestAViewerStopsOverratingItsLagOnceItsComputerHasTime(t *testing.T) {
 	if s := h.viewer.Showing(h.now); s.State != playout.Live || s.Lag < *line.wait+time.Second {
 		t.Fatalf("while its requests are slow, it shows %+v", s)
 	}
+	if margin := h.viewer.Full.Status(h.now).LagMargin; margin < *line.wait {
+		t.Errorf("it says that its lag may be too high by only %v", margin)
+	}
 	*line.wait = 0
 	line.run(25)
-	var seen error
 	if lag := h.viewer.Showing(h.now).Lag; lag > 2500*time.Millisecond {
-		seen = fmt.Errorf("25 s after the load has passed, the lag is given as %v", lag)
+		t.Errorf("25 s after the load has passed, the lag is given as %v", lag)
 	}
-	knownbug.Open(t, "A viewer on an overloaded computer can go on saying that it is behind for too long.", seen)
 }

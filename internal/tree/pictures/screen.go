@@ -47,6 +47,10 @@ type screen struct {
 	smallPlayed bool
 	standsIn    bool // the small picture has been played since the full one last took over
 
+	// The newest small chunk that has come in the full picture's stream, and its lag.
+	bridged    place
+	bridgedLag time.Duration
+
 	needed bool     // the full picture is not to be waited for
 	spare  []played // small chunks that wait for the full ones of the same seconds, while it is
 }
@@ -154,10 +158,10 @@ func (s *screen) advance(now unit.Instant) unit.Instant {
 		s.retireSmall()
 		return unit.Never
 	}
-	if !s.standsIn || !waiting(s.smallState) {
+	if !s.standsIn || !s.nodeIsMute() {
 		return next
 	}
-	// The node that was playing has gone, and a new one does not know how old the picture is.
+	// The node that was playing has gone, or the picture came over a bridge. The present node does not know how old that is.
 	behindAt := s.lastSmall.began.Add(playout.MaxLag)
 	if now >= behindAt {
 		s.tellSmall(playout.Behind)
@@ -255,9 +259,23 @@ func (s *screen) offerSmall(c played) {
 	}
 }
 
+// passBridged takes a second that the full picture will never bring.
+func (s *screen) passBridged(b playout.Bridged) {
+	needed := s.needed
+	s.bridged, s.bridgedLag = place{Moment: b.Moment(), chunk: b.Chunk, run: b.Run, began: b.Began}, b.Lag
+	s.need(true)
+	s.offerSmall(played{b.Chunk, s.bridged})
+	s.needed = needed
+}
+
+// onBridge reports whether the full picture's own stream brings the small picture, or has yet to bring the last second of it.
+func (s *screen) onBridge(now unit.Instant) bool {
+	return s.bridged.Seq != 0 && s.lastSmall.Seq <= s.bridged.Seq && now.Sub(s.bridged.began) < playout.MaxLag
+}
+
 func (s *screen) passSmall(c played) {
 	live := s.smallState == playout.Live
-	if !live && !waiting(s.smallState) { // a waiting node's word follows this chunk
+	if !live && !waiting(s.smallState) && c.Seq != s.bridged.Seq { // a waiting node's word follows this chunk
 		s.tellSmall(s.smallState)
 	}
 	s.reportSmallGap(c.at)
@@ -273,6 +291,11 @@ func (s *screen) play(to playout.Sink, c played) {
 		s.liveFor(c.at.began.Add(playout.MaxLag).Sub(s.now))
 	}
 	to.Play(c.Chunk)
+}
+
+// nodeIsMute reports whether the small node's state says nothing of the small picture on the screen.
+func (s *screen) nodeIsMute() bool {
+	return waiting(s.smallState) || s.smallState == playout.Behind && s.bridged.Seq != 0 && s.lastSmall.Seq == s.bridged.Seq
 }
 
 func waiting(state playout.State) bool { return state == playout.Joining || state == playout.Queued }
@@ -317,7 +340,7 @@ func (s smallSink) State(state playout.State) {
 		s.whole.State(state)
 	}
 	s.smallState = state
-	if s.standsIn && !waiting(state) || !s.standsIn && !s.fullShows() {
+	if s.standsIn && !s.nodeIsMute() || !s.standsIn && !s.fullShows() {
 		s.tellSmall(state)
 	}
 }

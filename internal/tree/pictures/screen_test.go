@@ -26,7 +26,7 @@ func (r recorder) State(s playout.State) { r.note(":%s", s) }
 func (r recorder) Gap(from, to uint64)   { r.note("%d-%d", from, to) }
 func (r recorder) Play(c *chunk.Chunk)   { r.note("%d", c.Seq) }
 
-// A chunk such as "f5p" has no keyframe. "@12" is the time at which chunk 12 begins.
+// A chunk such as "f5p" has no keyframe. "b5" is a small one that comes over a bridge. "@12" is the time at which chunk 12 begins.
 func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 	for _, c := range []struct{ name, nodes, want string }{
 		{"the small picture catches up with the full one", "s:live s4 f7 f:live s5 f8 s6 s7", "s:live s4 f7 f:live s5 f8 s6 s:unused"},
@@ -51,6 +51,9 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"even if the first clock was known only roughly", "rough f4 exact need s:live s4194308 s4194309", "f4 s5-4194308 s4194309 s:live"},
 		{"nor the last chunks of the run before it", "f4 f2097160 s:live s5 s8", "f4 f2097160 s5 s:live s6-2097159 s:unused"},
 		{"a viewer that has played is never queued again", "s:live s4 s:joining s:queued wait s9 s:live", "s:live s4 s:behind s5-8 s9 s:live"},
+		{"a bridge needs no small node", "s:joining f4 b5 b6 f5-5 f8 b7", "s:joining f4 s:unused s5 s:live s6 f5-5 f8 s7 s:unused"},
+		{"and outranks one that is behind", "f4 need s:behind @6 b5 s:behind b6", "f4 s5 s:live s6"},
+		{"until it stops", "f4 need s:behind @6 b5 wait", "f4 s5 s:live s:behind"},
 		{"nor behind while the full picture plays", "s:live s4 s:behind f20", "s:live s4 s:behind f20 s:unused"},
 	} {
 		var got []string
@@ -71,6 +74,8 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 				now = now.Add(20 * time.Second)
 			case event[0] == '@':
 				now = unit.Instant(seq) * unit.Instant(time.Second)
+			case event[0] == 'b':
+				s.passBridged(playout.Bridged{Chunk: &chunk.Chunk{Header: header}, Began: header.Time})
 			case event == "rough":
 				early = 700 * time.Millisecond
 			case event == "exact":

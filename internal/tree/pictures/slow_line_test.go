@@ -11,7 +11,6 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/stream/playout"
 	"umbra/lab/knownbug"
 )
 
@@ -119,23 +118,55 @@ func TestAViewerKeepsItsClaimThroughEveryRest(t *testing.T) {
 	}
 }
 
-// firewall is a viewer's line that limits only UDP.
-type firewall struct{ eye }
+// firewall is the carrier of a viewer whose line has another rate for TCP than for UDP.
+type firewall struct {
+	home     *home
+	udp, tcp unit.Rate
+	overTCP  bool
+	detours  int
+}
 
-func (f firewall) AvoidUDP() { f.home.rate = fastLine }
+func (f *firewall) Traits() nat.Traits { return nat.Traits{OverTCP: f.overTCP} }
+func (f *firewall) AvoidUDP()          { f.home.rate, f.overTCP, f.detours = f.tcp, true, f.detours+1 }
+func (f *firewall) ResumeUDP()         { f.home.rate, f.overTCP = f.udp, false }
+
+type listensOnTCP struct{}
+
+func (listensOnTCP) Traits() nat.Traits { return nat.Traits{ListensOnTCP: true} }
+
+// behindFirewall drops what is over the line's rate if policed is true, and otherwise queues it.
+func behindFirewall(t *testing.T, tcp unit.Rate, policed bool) (*home, *firewall) {
+	h := newHome(t, unit.Mbps)
+	if policed {
+		h.burst, h.queue = time.Second, time.Millisecond
+	}
+	h.originCfg.Carrier = listensOnTCP{}
+	h.origin = NewOrigin(h.now, h.originCfg, h.above)
+	f, cfg := &firewall{home: h, udp: h.rate, tcp: tcp}, h.viewer.cfg
+	cfg.Carrier = f
+	h.viewer = NewViewer(h.now, cfg, eye{h.below, h, chunk.Full})
+	return h, f
+}
 
 func TestAViewerTriesTCPWhereUDPIsThrottled(t *testing.T) {
-	h := newHome(t, unit.Mbps)
-	h.burst, h.queue = time.Second, time.Millisecond
-	h.viewer = NewViewer(h.now, h.viewer.cfg, firewall{eye{h.below, h, chunk.Full}})
+	h, _ := behindFirewall(t, fastLine, true)
 	h.run(40)
-	var seen error
-	if s := h.viewer.Showing(h.now); s.State != playout.Live {
-		t.Fatalf("it shows %+v", s)
-	} else if s.Picture == chunk.Small {
-		seen = fmt.Errorf("it shows %+v", s)
+	h.expect(chunk.Full, "")
+}
+
+func TestAViewerGoesBackToUDPIfTCPIsNoFaster(t *testing.T) {
+	h, f := behindFirewall(t, unit.Mbps, true)
+	h.run(300)
+	if h.expect(chunk.Small, SlowLine); f.overTCP || f.detours != 1 {
+		t.Errorf("over TCP: %v, after %d tries; want one try, and UDP", f.overTCP, f.detours)
 	}
-	knownbug.Open(t, "Behind a firewall that holds UDP to a low rate, a viewer stays on the small picture and does not try TCP.", seen)
+}
+
+func TestAViewerOnASlowLineLeavesOpenRelaysAlone(t *testing.T) {
+	h, f := behindFirewall(t, unit.Mbps, false)
+	if h.run(60); f.detours != 0 {
+		t.Errorf("it tried TCP %d times", f.detours)
+	}
 }
 
 func TestTheSmallPictureDoesNotFloodALineThatOnlyJustCarriesIt(t *testing.T) {

@@ -35,7 +35,9 @@ type Viewer struct {
 	cfg      ViewerConfig
 	screen   screen
 	choice   choice
-	viewer   *tree.Viewer // the small node, or the last one
+	relaying tree.Relaying // as last set
+	counted  int64         // the relayed bytes that FollowConsent has told of
+	viewer   *tree.Viewer  // the small node, or the last one
 	lookedAt unit.Instant
 	saw      playout.State // the full picture's, then
 	neededAt unit.Instant  // when there was last a reason to be in the small tree
@@ -45,7 +47,13 @@ type Viewer struct {
 func NewViewer(now unit.Instant, cfg ViewerConfig, env tree.Env) *Viewer {
 	v := &Viewer{cfg: cfg, screen: newScreen(env, cfg)}
 	v.Full = tree.NewViewer(now, cfg.ViewerConfig, fullEnv{env, fullSink{&v.screen}})
+	if cfg.Phone {
+		v.relaying = tree.Stopped
+	}
 	v.screen.began = v.began
+	if cfg.Small != nil && !cfg.Keeper {
+		v.Full.OnBridged(v.screen.passBridged)
+	}
 	v.nodes = nodes{Node: v.Full, network: env, config: cfg.Config}
 	return v
 }
@@ -78,18 +86,20 @@ func (v *Viewer) Played() uint64 { return v.screen.shown }
 // Advance implements tree.Node.
 func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	v.screen.now = now
-	if v.saving() && !v.choice.forgoes && !v.screen.admitted && v.cfg.Small != nil {
+	if v.saving() && !v.choice.forgoes && !v.screen.admitted && v.joinsSmall() {
 		v.choose(now) // before it asks for the full place that an answer may just have offered
 	}
 	next := v.Full.Advance(now)
 	due := now.Sub(v.lookedAt) >= tuning.QuickRound || v.screen.fullState != v.saw
-	if due && v.cfg.Small != nil && !v.quitting {
+	if due && v.joinsSmall() && !v.quitting {
 		v.lookedAt, v.saw = now, v.screen.fullState
 		v.choose(now)
 		v.joinOrLeave(now)
 	}
 	return min(next, v.advanceSmall(now), v.screen.advance(now))
 }
+
+func (v *Viewer) joinsSmall() bool { return v.cfg.Small != nil && !v.cfg.OnlyReplays }
 
 // joinOrLeave keeps the viewer in the small tree while it has a reason to be there, and then until its children have found other parents.
 func (v *Viewer) joinOrLeave(now unit.Instant) {
@@ -113,7 +123,7 @@ func (v *Viewer) joinOrLeave(now unit.Instant) {
 }
 
 func (v *Viewer) join(now unit.Instant) {
-	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Line: v.cfg.Line}
+	cfg := tree.ViewerConfig{Config: v.smallConfig(v.cfg.SmallVerifier), Keeper: v.cfg.Keeper, Leaf: v.cfg.Leaf, Phone: v.cfg.Phone, Line: v.cfg.Line}
 	v.viewer = v.Full.NewCounterpart(now, cfg, smallEnv{smallSink{&v.screen}, v.network})
 	v.viewer.StandInFor(now, v.Full)
 	v.small, v.fullIntroduces = v.viewer, v.Full.Introduces

@@ -17,11 +17,18 @@ const (
 	mostComing = 3
 	// rushLasts is how long a rush is expected to go on, if its joiners bring less upload than even the small picture takes.
 	rushLasts = time.Minute
+
+	// An audience of over leastStampede that grows by stampedeGrowth of itself in a second is in a stampede. Room is then kept for stampedeAhead
+	// of all its joiners, which is far more than they take. A joiner can afford only a few dials, so nearly every permit must still be good when it comes.
+	leastStampede  = 500
+	stampedeGrowth = 0.04
+	stampedeAhead  = 15 * time.Second
 )
 
 // demand is what one class asks of the small tree now.
 type demand struct {
 	onFull, onSmall, dark float64 // viewers
+	awaited               float64 // its part of Reserve.Awaited
 	fullRoom              float64 // free full slots
 	fullShort             bool    // those are kept for orphans
 
@@ -37,10 +44,26 @@ func (r *Reserve) demandOf(c wire.ReachClass, full, small *Tree) demand {
 		spare: r.Values.SmallSpare, ahead: r.Values.SmallAhead,
 	}
 	d.dark = min(float64(small.Queued[c]), leastFree+mostDark*(d.onFull+d.onSmall))
+	d.awaited = float64(r.Awaited) * partOf(c, full, small)
 	if c == wire.StrictIPv4 {
 		d.least, d.spare, d.ahead = leastFree, r.Values.StrictSpare, r.Values.StrictAhead
 	}
 	return d
+}
+
+// usualMix is a hundred viewers of a crowd of phones. It stands for the audience until that is large enough to go by.
+var usualMix = wire.ByClass[float64]{wire.OverIPv4: 72, wire.StrictIPv4: 28}
+
+// partOf returns the part of those who have yet to come that will be in a class.
+func partOf(c wire.ReachClass, full, small *Tree) float64 {
+	viewers := func(c wire.ReachClass) float64 {
+		return usualMix[c] + float64(full.Classes[c].Viewers+small.Classes[c].Viewers)
+	}
+	var all float64
+	for other := range wire.ReachClassCount {
+		all += viewers(other)
+	}
+	return viewers(c) / all
 }
 
 // forecast follows how one class's demand grows.
@@ -65,7 +88,14 @@ func (f *forecast) wanted(since time.Duration, d demand, supply float64) float64
 		beyondFull -= d.fullRoom
 	}
 	// Slow lines come for the small picture however much room the full one has.
-	return d.least + d.dark + d.spare*d.onSmall + max(beyondFull, within(d.ahead, toSmall))
+	coming := max(beyondFull, within(d.ahead, toSmall))
+	if viewers > leastStampede && arriving > stampedeGrowth*viewers {
+		coming = max(coming, within(stampedeAhead, arriving))
+	}
+	if d.awaited > 0 { // the free slots of the full picture are no help, since each that is taken could have fed six
+		coming = max(coming, d.spare*d.onFull+(1+d.spare)*d.awaited-d.dark)
+	}
+	return d.least + d.dark + d.spare*d.onSmall + coming
 }
 
 // growth follows how fast a count rises.

@@ -21,9 +21,11 @@ const (
 	gain = 0.7
 )
 
-// Reserve steers the share. Its exported fields must be set.
+// Reserve steers the share.
 type Reserve struct {
-	Values *tuning.Values
+	Values *tuning.Values // must be set
+	// Awaited is how many more people the operator has said will come. They may all be on phones, and bring no upload.
+	Awaited int
 
 	classes    [wire.ReachClassCount]class
 	remainders remainders

@@ -101,3 +101,20 @@ func TestALargeCrowdKeepsNoLargerShareIdle(t *testing.T) {
 		t.Errorf("%.3f small slots are free for each viewer of a large crowd, and %.3f for each of a small one", large, small)
 	}
 }
+
+func TestRoomIsKeptForAnAwaitedRushAndGivenBack(t *testing.T) {
+	for _, awaited := range []int{0, 4000} {
+		a := newAudience(3000, 0)
+		a.Awaited = awaited
+		a.play(100*time.Second, 30)
+		a.play(2*time.Second, 1200)
+		if (a.dark == 0) != (awaited > 0) {
+			t.Errorf("with %d awaited, %.0f seconds were dark", awaited, a.dark)
+		}
+		before := a.onFull
+		a.Awaited = 0
+		if a.play(3*time.Minute, 0); awaited > 0 && a.onFull <= before {
+			t.Errorf("%.0f had the full picture, and %.0f have it now that nobody is awaited", before, a.onFull)
+		}
+	}
+}

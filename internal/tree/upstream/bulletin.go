@@ -40,6 +40,8 @@ func (u *Upstream) fetchNews(now unit.Instant) {
 func (u *Upstream) newsPause(now unit.Instant) time.Duration {
 	small := u.small()
 	switch {
+	case u.node.OnlyReplays:
+		return 0
 	case u.rest.Forgone && small != nil && !showing(small.player.State()):
 		return tuning.OrphanRetry
 	case u.node.Small() || u.parent.Link != nil || small != nil && small.parent.Flowing(now):
@@ -84,7 +86,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
 	}
-	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Enough != before.Enough || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended || b.Signed.Late != before.Late || b.Signed.Refused() != before.Refused())
+	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Enough != before.Enough || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended || b.Signed.Late != before.Late || b.Signed.Needy != before.Needy || b.Signed.Refused() != before.Refused())
 }
 
 // followBulletin acts on the newest bulletin.

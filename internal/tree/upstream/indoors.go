@@ -30,12 +30,13 @@ func (u viewer) Reception(now unit.Instant) building.Reception {
 	l := u.parent.Link
 	r := building.Reception{
 		Wanted: !u.node.Quitting && !u.declines(), Depends: u.standing.StandsIn, Played: u.player.Admitted(), Parent: u.parent.Last.ID, Indoors: wire.IsIndoors(u.parent.Last.Addr),
-		Flowing: u.parent.Flowing(now), Silent: l != nil && u.parent.Trouble == parent.Silent, Relays: u.down.Children.Len() > 0,
+		Flowing: u.Source().Flowing(now), Silent: l != nil && u.parent.Trouble == parent.Silent, Relays: u.down.Children.Len() > 0,
 		Healthy:  l != nil && u.parent.Trouble == parent.Healthy && now.Sub(u.parent.ProgressAt) < tuning.StarvedAfter && u.player.InHand(now) > tuning.Spent,
 		Strained: u.line.Shortfall.Choked > 0 || u.line.Shortfall.Full(), Late: u.parent.Late(now), Fitted: u.line.Shortfall.Carried > 2*tuning.LevelFor,
 		Choked: u.line.Shortfall.Choked > 0, Busy: l != nil && l.Busy(now), Forged: u.node.Counters.Forged, Spent: playout.MostInHand - u.player.InHand(now),
 		SlowLine: u.line.Shortfall.Proven() || u.state.Rests() && !u.rest.Forgone, HasSmall: u.HearsOfSmall(),
 	}
+	r.Unproven = r.SlowLine && u.Blame() != line.OwnLine
 	// The last verdict on the line stands until more comes, but a parent that has nothing to send fills no line.
 	if l != nil && !u.parent.Ahead(0) && now.Sub(u.line.Shortfall.ArrivedAt) > tuning.DownlinkInterval {
 		r.Strained, r.Choked = false, false

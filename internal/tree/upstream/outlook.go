@@ -56,6 +56,8 @@ func (u *Upstream) AtRisk(now unit.Instant) bool {
 		return inHand < tuning.ChokedRisk
 	case u.parent.Link == nil || u.finder.CutOff():
 		return inHand < tuning.CutOffRisk
+	case fed && u.node.LateLikeAll(playout.MostInHand-inHand): // the small picture would take the upload with which all catch up
+		return false
 	case fed && u.FillsNarrowLine(now): // the small picture would take the little that the line has to catch up with
 		return inHand < tuning.NarrowRisk
 	case fed:

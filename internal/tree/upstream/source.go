@@ -14,9 +14,12 @@ import (
 // source is a viewer's downstream.Source.
 type source struct{ *Upstream }
 
-func (u source) Flowing(now unit.Instant) bool { return u.parent.Flowing(now) }
-func (u source) Late(now unit.Instant) bool    { return u.parent.Late(now) }
-func (u source) Fallbacks() []wire.Offer       { return u.parent.Fallbacks.All() }
+func (u source) Late(now unit.Instant) bool { return u.parent.Late(now) }
+func (u source) Fallbacks() []wire.Offer    { return u.parent.Fallbacks.All() }
+
+func (u source) Flowing(now unit.Instant) bool {
+	return u.parent.Flowing(now) && !u.player.HoldsHollow(now)
+}
 
 func (u source) InHand(now unit.Instant) time.Duration { return u.player.InHand(now) }
 
@@ -47,7 +50,7 @@ func (u source) Advertise(now unit.Instant) (wire.Contact, bool) {
 func (u source) takesJoiners(now unit.Instant) bool {
 	l, m := u.parent.Link, &u.parent
 	aboutToStart := l != nil && u.node.Store.Head() == 0 && l.Feed.Head == 0 && m.Trouble == parent.Healthy && now.Sub(m.Since) < time.Second
-	return aboutToStart || (m.CaughtUp || u.resuming()) && m.Flowing(now) && u.InHand(now) > tuning.Spent
+	return aboutToStart || (m.CaughtUp || u.resuming()) && m.Flowing(now) && u.InHand(now) > tuning.Spent && !u.player.HoldsHollow(now)
 }
 
 // resuming reports whether the node has just restarted. Its first backlog is then the seconds that orphans have missed.
@@ -60,12 +63,14 @@ func (u source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	store := u.node.Store
 	sameEpoch := m.Head.Epoch() == store.Head().Epoch()
 	switch {
+	case u.player.HoldsHollow(now):
+		return false
 	case m.Intent == wire.Join:
 		return u.takesJoiners(now) && (!u.Behind(now) || u.InHand(now) >= tuning.EnoughToMove)
 	case !u.Flowing(now) || m.Head.Epoch() > store.Head().Epoch():
 		return false
 	case sameEpoch && m.Head < store.Base():
-		return m.MaySkip
+		return m.MaySkip || store.Bridges(m.Head)
 	case sameEpoch && m.Tip.Sub(store.Tip().Time) >= tuning.CloseEnough:
 		return false // a trial would only send the asker slices that it has, and it would not move
 	case m.Intent == wire.Climb:

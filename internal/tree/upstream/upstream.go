@@ -99,6 +99,7 @@ func (u *Upstream) Init(now unit.Instant, n *local.Node, down *downstream.Downst
 	u.counter.Config = count.Config{Node: n, Player: player, Parent: p, Standing: s, Origin: a, Viewer: v}
 	u.witness = witness.New(n, player, p, saved)
 	u.sharing = sharing.New(n, guide, a)
+	n.Conns.Role = u.role
 }
 
 // viewer is what the parts call back: each knows only the few methods in its own interface.
@@ -110,7 +111,8 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.counter.Advance(now, false)
 	u.finder.FollowTrial(now)
 	u.tellLate(now)
-	u.player.Held = u.player.Held || u.heldForLate() || u.line.Shortfall.Suspect()
+	u.tellNeedy(now)
+	u.player.Held = u.player.Held || u.heldForLate(now) || u.line.Shortfall.Suspect()
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.finder.Watch(now),
 		u.finder.Advance(now), u.standby.Advance(now), u.rendezvous.Advance(now),
@@ -121,6 +123,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 // Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
 func (u *Upstream) Round(now unit.Instant) {
 	n := u.node
+	n.BelowPhone = u.belowPhone()
 	u.sharing.Round(now)
 	u.rest.Round(now)
 	n.Narrow = u.line.Downlink.Narrow(n.Rate, u.down.FastestTimed())
@@ -136,7 +139,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.counter.Advance(now, true)
 	u.finder.KeepStandby(now)
 	u.rendezvous.Keep(now, u.Meter)
-	n.Conns.SparesStrangers = u.standing.Detached() && n.SafeSlots() > 0 && !n.Conns.NAT.Open() && !n.Conns.NAT.Traits().Browser
+	n.Conns.SparesStrangers = u.standing.Detached() && !n.Full().Replays && n.SafeSlots() > 0 && !n.Conns.NAT.Open() && !n.Conns.NAT.Traits().Browser
 	if u.parent.Link != nil {
 		n.Conns.TestReach(now, u.parent.Link.Conn, u.standby.Link.Connection())
 	} else if u.rendezvous.Link != nil {
@@ -144,9 +147,13 @@ func (u *Upstream) Round(now unit.Instant) {
 	}
 	u.asker.Round(now, len(u.finder.Attempts) > 0 && !u.finder.HasAsked(), u.clock.Wanted(now))
 	u.finder.MakeRoom(now)
+	u.finder.ClimbToTop(now)
 	u.Meter.Round(now)
 	u.followWait(now)
 	u.asker.AskOtherFamily(now)
+	if n.OnlyReplays {
+		u.asker.AskOwnAddress(now)
+	}
 	u.fetchNews(now)
 }
 

@@ -50,7 +50,11 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 }
 
 // Blame returns what the viewer has seen of the cause, while ComesTooSlowly.
+// A screen that goes by its head's verdict knows no more than the head.
 func (u *Upstream) Blame() line.Cause {
+	if u.indoors.Unproven {
+		return line.Unknown
+	}
 	if cause := u.line.Blame.Cause; cause != line.Unknown || u.rest.Width != line.TooNarrow {
 		return cause
 	}
@@ -73,7 +77,7 @@ func (u *Upstream) suspectedCause(now unit.Instant) WaitCause {
 		return ForDownload // there may be too few senders to prove it, but it has the best parent or could have had another
 	case shown != playout.Queued:
 		return ""
-	case u.parent.Link == nil && u.state.TurnedAway() || u.parent.Link != nil && (u.node.Position.OnTrial || u.heldForLate()):
+	case u.parent.Link == nil && u.state.TurnedAway() || u.parent.Link != nil && (u.node.Position.OnTrial || u.heldForLate(now)):
 		return ForRoom
 	case u.parent.Link != nil && u.line.Shortfall.Suspect():
 		return ForDownload

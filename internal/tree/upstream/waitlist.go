@@ -13,8 +13,9 @@ import (
 // listing is a viewer's place in the waitlist for the full picture. It belongs to the full picture's node, and the small counterpart speaks for it.
 type listing struct {
 	// A viewer that has had an opening is off the list until backAt, and for longer each time that it has to come back.
-	backAt  unit.Instant
-	backoff unit.Backoff
+	backAt   unit.Instant
+	backoff  unit.Backoff
+	metPhone bool // one of its openings was at a phone
 }
 
 // listed reports whether the small tree speaks for the viewer, or is likely to in a moment.
@@ -65,10 +66,10 @@ func (u *Upstream) waitlistFigures(now unit.Instant) *waitlist.Figures {
 	if !u.state.Searches() && u.player.Admitted() {
 		u.listing.backoff = 0
 	}
-	if !u.wantsPlace(now) {
+	if !u.wantsPlace(now) || u.spoilsOpenings(now) {
 		return nil
 	}
-	waited := now.Sub(u.standing.Born)
+	waited := u.standing.Waited(now)
 	self := wire.Waiters{Count: 1, Longest: waited, Mean: waited}
 	if u.goesFirst(now) {
 		self.First = 1
@@ -76,6 +77,11 @@ func (u *Upstream) waitlistFigures(now unit.Instant) *waitlist.Figures {
 	var own waitlist.Figures
 	own[nat.ClassOf(new(u.node.Conns.NAT.Self()))] = self
 	return &own
+}
+
+// spoilsOpenings reports whether the viewer stays off the list, because it would be first for the slots of phones and can use none. It asks for a place instead.
+func (u *Upstream) spoilsOpenings(now unit.Instant) bool {
+	return (u.listing.metPhone || u.node.IsPhone()) && u.role().Has(wire.Branch) && (!u.waitlisted(now) || u.node.Uplink.Capacity() == 0)
 }
 
 // onOpenings passes on what the parent in the small picture's tree has sent, and gives the full picture's node those that are for it.
@@ -96,6 +102,7 @@ func (u *Upstream) sendOpenings(now unit.Instant, m *wire.Openings) {
 func (u *Upstream) TakeOpenings(now unit.Instant, offers []wire.Offer) {
 	if len(offers) > 0 && u.wantsPlace(now) {
 		l := &u.listing
+		l.metPhone = l.metPhone || offers[0].Features.Has(wire.FeedsLeaves)
 		l.backAt = now.Add(l.backoff.Next(u.node.Rand, tuning.FirstOpeningPause, tuning.LastOpeningPause))
 		u.finder.TakeOffers(offers)
 	}

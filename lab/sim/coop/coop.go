@@ -5,6 +5,7 @@ package coop
 import (
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -19,11 +20,12 @@ type Scheduler struct {
 	// Skew is how far the wall clock is off.
 	Skew time.Duration
 
-	now func() time.Time
-	rng *rand.Rand
+	now   func() time.Time
+	start time.Time
+	rng   *rand.Rand
 
 	runnable []*coroutine // first come, first run
-	waiting  []*coroutine // in the order that they began to
+	waiting  []wait       // in the order that they began to
 	idle     []*coroutine
 	current  *coroutine
 	due      time.Time // the earliest deadline; zero if there is none
@@ -36,15 +38,22 @@ type coroutine struct {
 	stop   func()
 	yield  func(struct{}) bool
 
-	work     func() // nil once it has returned
-	ready    func() bool
-	deadline time.Time
-	met      bool // it was ready before the deadline
+	work func() // nil once it has returned
+	met  bool   // it was ready before the deadline
 }
+
+// A wait is apart from its coroutine, since every poll reads all of them.
+type wait struct {
+	*coroutine
+	ready func() bool
+	until time.Duration // from the scheduler's start; forever if there is no deadline
+}
+
+const forever = time.Duration(math.MaxInt64)
 
 // New returns a scheduler with no tasks.
 func New(now func() time.Time, seed [32]byte) *Scheduler {
-	return &Scheduler{now: now, rng: rand.New(rand.NewChaCha8(seed))}
+	return &Scheduler{now: now, start: now(), rng: rand.New(rand.NewChaCha8(seed))}
 }
 
 func (s *Scheduler) Now() time.Time   { return s.now() }
@@ -99,8 +108,11 @@ func (s *Scheduler) Await(deadline time.Time, ready func() bool) bool {
 	if ready() {
 		return true
 	}
-	c := s.current
-	c.ready, c.deadline, s.waiting = ready, deadline, append(s.waiting, c)
+	c, until := s.current, forever
+	if !deadline.IsZero() {
+		until = deadline.Sub(s.start)
+	}
+	s.waiting = append(s.waiting, wait{c, ready, until})
 	if !c.yield(struct{}{}) {
 		panic(unwind)
 	}
@@ -129,26 +141,29 @@ func (s *Scheduler) Run() {
 
 // poll makes runnable those whose wait is over.
 func (s *Scheduler) poll() {
-	now := s.now()
-	s.due = time.Time{}
-	s.waiting = slices.DeleteFunc(s.waiting, func(c *coroutine) bool {
-		timed := !c.deadline.IsZero()
-		if c.met = c.ready(); c.met || timed && !c.deadline.After(now) {
-			c.ready, s.runnable = nil, append(s.runnable, c)
+	now, due := s.now().Sub(s.start), forever
+	s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool {
+		if met := w.ready(); met || w.until <= now {
+			w.met, s.runnable = met, append(s.runnable, w.coroutine)
 			return true
 		}
-		if timed && (s.due.IsZero() || c.deadline.Before(s.due)) {
-			s.due = c.deadline
-		}
+		due = min(due, w.until)
 		return false
 	})
+	if s.due = (time.Time{}); due != forever {
+		s.due = s.start.Add(due)
+	}
 }
 
 // Kill ends every task where it stands. Their deferred calls do run, as far as
 // they can without waiting, so the caller first cuts off the disk and the network.
 func (s *Scheduler) Kill() {
 	s.killed = true
-	for _, c := range slices.Concat(s.runnable, s.waiting, s.idle) {
+	all := slices.Clone(s.runnable)
+	for _, w := range s.waiting {
+		all = append(all, w.coroutine)
+	}
+	for _, c := range append(all, s.idle...) {
 		c.stop()
 	}
 	s.runnable, s.waiting, s.idle, s.due, s.poked = nil, nil, nil, time.Time{}, false

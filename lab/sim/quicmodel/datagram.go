@@ -62,6 +62,9 @@ type Datagram struct {
 	ack ack    // if largest is not zero
 }
 
+// Opens reports whether the datagram is part of a handshake, and so has QUIC's long header.
+func (d *Datagram) Opens() bool { return d.kind <= refusal || d.kind == finished }
+
 type frame struct {
 	kind      kind
 	size      int // alone in a datagram

@@ -27,6 +27,12 @@ const (
 	delimiter = "\x00\x00\x00\x01\x09" // starts each frame, followed by one byte
 )
 
+// Contacts are where totality begins and ends, counted from the clip's start. They follow from the moon's path in generate.sh.
+var Contacts = []struct {
+	Name string
+	At   time.Duration
+}{{"Second contact", 7600 * time.Millisecond}, {"Third contact", 20400 * time.Millisecond}}
+
 // Stream writes the eclipse to w as MPEG-TS, in real time and over and over on one rising
 // timeline. It returns nil when ctx ends, or else w's error.
 func Stream(ctx context.Context, w io.Writer) error {

@@ -55,7 +55,7 @@ function debtorLine({ kind, telescope, left, silent }) {
   }
   if (kind === "leftovers") {
     return make("li", {},
-      make("span", {}, "Sound or video in not-archived or archive/maybe-on-air in an origin's data folder. Sound that is sure to be from on air is archived by itself. Add what else belongs to the show, and take the files out."),
+      make("span", {}, "Sound or video in not-archived or archive/maybe-on-air in an origin's data folder. Sound that is sure to be from on air is archived by itself. Move the rest out, and then add what belongs to the show."),
       make("strong", { "data-tone": "degraded" }, plural(left, "file")));
   }
   const amount = `${plural(left, kind === "station" ? "file" : "second")} left`;
@@ -82,7 +82,7 @@ export function showArchive(archive) {
   write({ unproven: `For ${plural(origin?.unproven ?? 0, "shelf", "shelves")}, a stranger has reached fewer than three of the hosts so far. Whether the others can serve with no other peer up is unknown.` });
   show({ unproven: !!origin?.unproven });
   if (!origin || origin.state === "starting") {
-    write({ "archived": "Not known", "waiting": "–", "files": "–", "keepers": "–", "hosts": "–", "archive-size": "–", "free": "–" });
+    write({ "archived": "Not known", "waiting": "–", "files": "–", "keepers": "–", "hosts": "–", "archive-size": "–", "archive-saved": "–", "free": "–" });
     progress.value = 0;
     return;
   }
@@ -96,6 +96,7 @@ export function showArchive(archive) {
     "keepers": count(archive.keepers),
     "hosts": count(origin.takers.hosts),
     "archive-size": bytes(archive.bytes),
+    "archive-saved": bytes(archive.saved_bytes),
     "free": bytes(origin.free_bytes),
   });
   progress.value = origin.seconds_archived / Math.max(1, chunks);

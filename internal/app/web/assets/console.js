@@ -9,6 +9,7 @@ import { showDirecting } from "./directing.js";
 import { find, say, show, write } from "./dom.js";
 import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
+import { showPhones } from "./phones.js";
 import { showRate } from "./rate.js";
 import { showServers } from "./servers.js";
 import { showSenders } from "./senders.js";
@@ -60,10 +61,11 @@ function showAudience(status) {
  * @param {number} waiting those who have a place, while the origin has no picture to send
  */
 function describeCaveats(origin, waiting) {
-  const { count_age_s: age, unheard, changing, unanswered, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+  const { count_age_s: age, unheard, changing, unanswered, beside_largest_branch: beside, small_by_need: byNeed, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
   return [
     waiting && `Connected, and ready for the picture when the origin has one: ${count(waiting)}.`,
     age !== undefined && `At least this many people were there ${Math.max(1, Math.ceil(age))} s ago, by their own word. Anyone whose report has not arrived is missing.`,
+    beside && `Without the largest branch of the tree, in case one viewer's sum is false: ${count(beside)}.`,
     unheard && `Counted a few seconds earlier or later, and not then: ${count(unheard)}. They have just come or left, or are missing from these counts.`,
     changing && `People were changing picture then, so each count may be off by about ${count(changing)}.`,
     unanswered && `Browsers that the origin has had no room to answer, and that these counts may lack: ${count(unanswered)}.`,
@@ -173,6 +175,7 @@ followStatus((status) => {
   showSenders(status);
   showDirecting(status);
   showRate(status);
+  showPhones(status);
   if (status) showLink(status.link);
   refreshCharts(status?.origin?.run);
 });

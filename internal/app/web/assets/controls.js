@@ -86,14 +86,14 @@ export async function unlock() {
   offer("rtmp-server", rtmp.slice(0, cut));
   offer("rtmp-key", key);
   offer("srt-url", srt);
-  show({ unlock: false, unlocked: true, directing: true, rate: true, rtmp: !!rtmp, srt: !!srt });
+  show({ unlock: false, unlocked: true, directing: true, rate: true, phones: true, rtmp: !!rtmp, srt: !!srt });
 }
 
 /** @param {string} reason */
 function lock(reason) {
   token.forget();
   addresses = undefined;
-  show({ unlock: true, unlocked: false, directing: false, rate: false });
+  show({ unlock: true, unlocked: false, directing: false, rate: false, phones: false });
   say("unlock-result", reason, "critical");
 }
 

@@ -3,6 +3,7 @@
 import { messageOf, request } from "./api.js";
 import { control, Editor, isStale, needsConfirming } from "./controls.js";
 import { fill, find, make, show, write } from "./dom.js";
+import { showExpecting } from "./expecting.js";
 import { utc } from "./format.js";
 import { answer, confirmed, onSubmit, preset } from "./forms.js";
 import { showNow } from "./origin-clock.js";
@@ -21,6 +22,7 @@ export function showDirecting(status) {
   if (!editor.edited.includes(title)) preset(title, programme.title ?? "");
   if (!editor.edited.includes(starts)) preset(starts, programme.starts_ms ? utc(programme.starts_ms) : "");
   editor.shown();
+  showExpecting(status);
   standing = `The title is now “${programme.title ?? ""}”, and the countdown is ${programme.starts_ms ? `to ${utc(programme.starts_ms)}` : "off"}.`;
   const earlier = status.directing?.earlier_markers ?? [];
   fill("markers", (programme.markers ?? []).map((marker) => markerRow(marker, "Remove")));
@@ -41,7 +43,7 @@ const HEARD_WITHIN_S = 0.5;
  * Says who has the decision that was just made, and throws if no viewer is known to get it.
  * @param {string} everybody what to say if each origin that can have viewers has it
  */
-async function whoSeesIt(everybody) {
+export async function whoSeesIt(everybody) {
   /** @type {Status} */
   const { backup, children, origin } = await request("/status");
   const parted = backup && !(backup.present && backup.silent_s < HEARD_WITHIN_S);

@@ -2,7 +2,7 @@
 
 import { followStatus } from "./api.js";
 import { find, say, show, write } from "./dom.js";
-import { bytes, count } from "./format.js";
+import { bytes, count, mbps } from "./format.js";
 import { offer, onConfirm } from "./forms.js";
 import "./language.js";
 import { control, holdings, RETIRING_PAUSED, showSettings, token } from "./settings.js";
@@ -52,6 +52,7 @@ function showArchive(archive, { can_control: canControl, state, role }) {
     "retire-detail": leaving ? detail
       : "Switching off for a night is fine. To stop for good, retire first: the keeper hands its data to others, so that no copy is lost.",
   });
+  showReplays(keeper?.replay);
   if (!keeper) return;
   write({
     holding: keeper.retired ? "You keep nothing of the archive" : holdings(keeper, `You keep ${bytes(keeper.used_bytes)} of the archive`),
@@ -62,6 +63,20 @@ function showArchive(archive, { can_control: canControl, state, role }) {
     damaged: keeper.paused ? "–" : measured(count(keeper.damaged)),
   });
   find("used", HTMLProgressElement).value = keeper.used_bytes / Math.max(1, keeper.quota_bytes);
+}
+
+/** @param {KeeperStatus["replay"]} replay */
+function showReplays(replay) {
+  show({ replays: !!replay });
+  if (!replay) return;
+  const { held } = replay;
+  write({
+    "replays-full": count(replay.full),
+    "replays-small": count(replay.small),
+    "replays-waiting": count(replay.waiting),
+    "replays-free": replay.free_mbps === null ? "–" : mbps(replay.free_mbps),
+    "replays-held": held?.show ? `Of the show's ${count(held.show)} seconds, this server holds ${count(held.full)} in the full picture and ${count(held.small)} in the small one.` : "",
+  });
 }
 
 // A keeper that has handed everything over exits, and its last word should stand.

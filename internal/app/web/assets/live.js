@@ -69,7 +69,7 @@ export class LivePicture extends Picture {
   #keepWarm({ state }) {
     if (state !== "live" || performance.now() - this.#inStepAt < RELOAD_AFTER_MS) return;
     this.#inStepAt = performance.now();
-    request(PLAYLIST).catch(() => {});
+    request(`${PLAYLIST}${PLAYLIST.includes("?") ? "&" : "?"}warm`).catch(() => {});
   }
 
   #keepDistance() {

@@ -16,7 +16,7 @@ const noSource = (/** @type {ReportPoint} */ p) => p.peak.no_source ?? 0;
 /** @type {{id: string, inPercent?: boolean, lines: Record<string, Line>}[]} */
 const CHARTS = [
   { id: "chart-people", lines: { Full: (p) => p.peak.full, Small: (p) => p.peak.small, None: (p) => p.peak.behind + p.peak.queued } },
-  { id: "chart-devices", lines: { "Phone or tablet": mean((p) => p.phone_s), "Computer's browser": mean((p) => p.browser_s), "Program": mean((p) => p.program_s) } },
+  { id: "chart-devices", lines: { "Phone or tablet": mean((p) => p.phone_s), "Computer's browser": mean((p) => p.browser_s), "Program": mean((p) => p.program_s), "Fed by a phone": mean((p) => p.fed_by_phones_s ?? 0) } },
   { id: "chart-lost", inPercent: true, lines: { "No picture": percentOfOwed((p) => p.lost_s - p.small_s) } },
   { id: "chart-why", lines: { "Waited on the small one": (p) => p.peak.small - byNeed(p), "Slow line or by choice": byNeed, "Behind": (p) => p.peak.behind - noSource(p), "In the queue": (p) => p.peak.queued, "No source": noSource } },
 ];

@@ -54,6 +54,7 @@ function showTotals(report) {
     "small-share": share(small),
     "dark-share": share(dark),
     "devices": describeDevices(report),
+    "phones-gave": report.phone_bytes ? `Phones and tablets passed on ${bytes(report.phone_bytes)}, which fed other viewers for ${lengthOf(report.fed_by_phones_s ?? 0)}.` : "",
     "small-why": small ? `About ${shareOf(report.by_need_s, small)} of the time on the small picture was because of a slow line, or by choice.` : "",
   });
   show({ "totals": !!from, "event-charts": !!from, "chart-help": !!from, "losses": !!from });

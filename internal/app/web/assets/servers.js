@@ -52,6 +52,15 @@ function rowOf(server) {
   ]);
 }
 
+/** @param {ReplayLoad[]} loads of the servers that keep the archive */
+function replays(loads) {
+  const sum = (/** @type {keyof ReplayLoad} */ figure) => loads.reduce((total, load) => total + (load[figure] ?? 0), 0);
+  if (!loads.length) return "";
+  return ` They serve the replay to ${count(sum("full"))} in the full picture and ${count(sum("small"))} in the small one` +
+    (loads.some((load) => load.free_mbps === null) ? "." : `, with ${mbps(sum("free_mbps"))} left.`) +
+    (sum("waiting") ? ` They are turning ${count(sum("waiting"))} away for lack of upload.` : "");
+}
+
 /** @param {Fleet | undefined} fleet */
 function summary(fleet) {
   if (!fleet) return "Not known.";
@@ -60,6 +69,7 @@ function summary(fleet) {
   const fed = (/** @type {"full" | "small"} */ picture) => count(up.reduce((sum, server) => sum + server[picture].children, 0));
   return `${count(fleet.up)} up, ${count(fleet.gone)} gone. They feed the full picture to ${fed("full")}, and the small one to ${fed("small")}.` +
     (fleet.up && fleet.worst_loss?.dark === 0 ? " If any one failed, there would be room for its viewers." : "") +
+    replays(up.flatMap(({ replay }) => replay ?? [])) +
     (fleet.crowded ? " More are running than the list has room for." : "");
 }
 

@@ -17,7 +17,7 @@ import { showWarnings } from "./warnings.js";
  * @property {import("./screen.js").Screen} picture
  * @property {typeof import("./states.js").describe} describe
  * @property {number} [keepers] how many are known, if the status does not say
- * @property {{live: import("./past/rewind.js").Live, openHolders: () => Promise<{played: Holder, archived: Holder}>}} [past] if the page can go back
+ * @property {{live: import("./past/rewind.js").Live, openHolders: () => Promise<Holders>}} [past] if the page can go back
  * @property {string} staying what a person does to go on relaying, as an order
  */
 

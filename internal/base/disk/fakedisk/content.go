@@ -45,10 +45,12 @@ func (c content) with(p []byte, at int64) content {
 	if len(p) == 0 {
 		return c
 	}
-	e := extent{at: at, data: string(p)}
+	e := extent{at: at}
 	if len(p) >= sharedBytes {
-		e.shared = unique.Make(e.data)
+		e.shared = unique.Make(string(p)) // it copies only bytes that it has not seen
 		e.data = e.shared.Value()
+	} else {
+		e.data = string(p)
 	}
 	if at >= c.size {
 		// An older value is a prefix of this one, so the room beyond is free.

@@ -329,10 +329,14 @@ func (c *Carrier) Traits() nat.Traits {
 }
 
 // CanRelay reports whether the browser can feed others over its line. It can change, as the carrier learns about the line.
-func (c *Carrier) CanRelay() bool { return c.sendsRTP && !c.overTCP }
+func (c *Carrier) CanRelay() bool { return c.CanFeed() && !c.overTCP }
 
 // CanFeed reports whether the browser can feed anybody, if only its neighbours on the LAN.
-func (c *Carrier) CanFeed() bool { return c.sendsRTP }
+func (c *Carrier) CanFeed() bool { return c.sendsRTP || c.feedsByChannel && c.receivesRTP }
+
+// FeedByChannel lets a browser that cannot send RTP feed others over data channels. Those slow down at every lost packet,
+// so it is only for a phone, whose children have none of their own.
+func (c *Carrier) FeedByChannel() { c.feedsByChannel = true }
 
 // Carries reports whether one connection can send a stream of that rate. A measurement would not show it, as a burst leaves at once.
 func (c *Carrier) Carries(stream unit.Rate) bool { return !c.paced || stream <= maxPacedStream }

@@ -30,6 +30,7 @@ var primer = make([]byte, 256)
 type network struct {
 	sendsRTP, receivesRTP bool
 	paced                 bool // it makes RTP packets only at a fixed pace
+	feedsByChannel        bool
 	rtpWorks              bool
 	pings                 int
 	pingedAt              time.Time
@@ -71,6 +72,12 @@ func (c *Carrier) dialOpen(l *link) {
 func (c *Carrier) AvoidUDP() {
 	c.detour.Begin(c.clock())
 	c.overTCP, c.udpHeard, c.udpAt = true, false, time.Time{}
+	c.closeAll()
+}
+
+// ResumeUDP implements conn.Detourer.
+func (c *Carrier) ResumeUDP() {
+	c.detour, c.overTCP = mtu.Detour{}, false
 	c.closeAll()
 }
 

@@ -15,6 +15,9 @@ type address struct {
 	compared  bool           // a second peer has told it too
 	checkedAt unit.Instant   // when the node last doubted it
 	dualStack dualStack
+	// These are for AskOwnAddress.
+	addressDue   unit.Instant
+	addressTries int
 }
 
 // KnowsNAT reports whether two peers have told the node its address.
@@ -22,7 +25,7 @@ func (a *Asker) KnowsNAT() bool { return a.compared }
 
 // SeenBy takes the node's address as a peer's reply on a connection gives it.
 func (a *Asker) SeenBy(now unit.Instant, peer, observed netip.AddrPort) {
-	if a.Node.Conns.NAT.SeenByPeer(now, observed, peer == a.observer) {
+	if a.Node.Conns.NAT.SeenByPeer(now, observed, peer == a.observer) && (a.observer.IsValid() || !a.Standing.Returns(now)) { // otherwise its first answer is on its way
 		a.checkAddress(now)
 	}
 }

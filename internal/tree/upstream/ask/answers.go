@@ -30,6 +30,12 @@ func (a *Asker) Answered() bool { return a.answered }
 // ToldOfSmall reports whether an answer has said that there is a small picture.
 func (a *Asker) ToldOfSmall() bool { return a.toldOfSmall }
 
+// Ticket returns the origin's newest for the viewer's turn, or zero.
+func (a *Asker) Ticket() wire.Ticket { return a.ticket }
+
+// Resume takes the ticket that the viewer had before its page was reloaded, and whether it knew of a small picture.
+func (a *Asker) Resume(ticket wire.Ticket, small bool) { a.ticket, a.toldOfSmall = ticket, small }
+
 // Wait returns the origin's guess at the time left in the queue.
 func (a *Asker) Wait() time.Duration { return a.wait }
 
@@ -165,7 +171,9 @@ func (a *Asker) pause(now unit.Instant, q question, m *wire.Welcome) {
 
 // turnedAway handles an answer that has no place in it. A joiner that the origin will soon see again asks entry peers only to learn its NAT.
 func (a *Asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named, compared bool) {
-	if m.Verdict == wire.Referred && q.toOrigin {
+	if q.toOrigin && a.Node.BelongsAtTop() {
+		a.tryNextAddress(now) // a hidden origin has a slot for each of its servers, so this may be the one that stands by
+	} else if m.Verdict == wire.Referred && q.toOrigin {
 		if m = (&wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}); !named && len(a.Node.Conns.Origins) > 1 {
 			a.tryNextAddress(now) // this may be the origin that stands by
 			m.Retry = tuning.FirstRetry

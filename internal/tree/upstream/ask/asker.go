@@ -62,6 +62,8 @@ type pace struct {
 	// The rescue that began at rescueOf may next ask at rescueAt.
 	rescueOf, rescueAt unit.Instant
 	urgent             bool
+	topAt              unit.Instant // when a hidden origin's server may next ask it out of turn
+	quietUntil         unit.Instant // see darkPause
 
 	expectedSlots int  // the least that the measurement under way will give
 	hurried       bool // the next question is for open relays
@@ -160,6 +162,9 @@ func (a *Asker) Advance(now unit.Instant) unit.Instant {
 		a.origin, a.entry, a.firstOpen, a.referrals, a.spread = turn{}, turn{}, 0, 0, false
 		return unit.Never
 	}
+	if purpose == wire.ToJoin && now < a.quietUntil && a.Bringing(now) == 0 {
+		return a.quietUntil
+	}
 	if len(a.entries) == 0 {
 		a.entry.due = 0
 	} else if a.entry.due != 0 && now >= a.entry.due {
@@ -194,7 +199,7 @@ func (a *Asker) Advance(now unit.Instant) unit.Instant {
 // leavesItToEntries reports whether the node puts off its first question to the origin, the longer the larger the crowd is.
 // With a small picture the origin keeps no queue that matters, so entry peers have all that a viewer needs.
 func (a *Asker) leavesItToEntries() bool {
-	return len(a.entries) > 0 && a.Viewer.HearsOfSmall() && a.Node.Position.Depth() != 1
+	return len(a.entries) > 0 && a.Viewer.HearsOfSmall() && a.Node.Position.Depth() != 1 && !a.Node.BelongsAtTop()
 }
 
 // longestRetry is short for the origin's own children, because all others wait for them after it restarts. It is long for a large crowd.
@@ -239,10 +244,11 @@ func (a *Asker) ExpectNoSlots() { a.expectedSlots = 0 }
 // Hurried reports whether the viewer has asked for open relays, for want of any picture.
 func (a *Asker) Hurried() bool { return a.hurriedOnce }
 
-// hurry has a joiner that has been without any picture for too long ask once for open relays, which are the quickest to reach.
+// hurry has a joiner that has been without any picture for too long ask once for open relays, which are the quickest to reach, if they have room.
 func (a *Asker) hurry(now unit.Instant) {
 	full := a.Standing.Counterpart
-	if a.Node.Small() && !a.hurriedOnce && a.State.Joins() && a.Standing.Person && full.Newcomer() && now.Sub(full.Born) >= tuning.HurryAfter {
+	hasRoom := a.Node.Small() && !a.Node.Position.Short.Has(wire.StrictIPv4)
+	if hasRoom && !a.hurriedOnce && a.State.Joins() && a.Standing.Person && full.Newcomer() && now.Sub(full.Born) >= tuning.HurryAfter {
 		a.hurriedOnce, a.hurried = true, true
 		a.putFirstIfValid(a.smallAt)
 		a.entry = turn{due: now}
@@ -260,6 +266,11 @@ func (a *Asker) Round(now unit.Instant, dialling, wantsTime bool) {
 		a.hurry(now)
 	}
 	a.enlist(now)
+	// When all servers have been away, only a hidden origin has the stream. Entry peers that offer dead places must not put that question off.
+	if purpose, wanted := a.purpose(); wanted && n.BelongsAtTop() && !n.Hidden() && now >= a.topAt {
+		a.topAt = now.Add(tuning.SlowRound)
+		a.AskOrigin(now, purpose)
+	}
 	if _, wanted := a.purpose(); !wanted || a.Viewer.Waitlisted(now) {
 		a.askingSince, a.entryIsNext = 0, false
 	}

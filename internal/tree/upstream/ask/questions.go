@@ -76,7 +76,7 @@ func (a *Asker) send(now unit.Instant, q question) {
 	n := a.Node
 	q.nonce, q.at = n.Rand.Uint64(), now
 	m := &wire.Ask{
-		Version: wire.Version, Nonce: q.nonce, Purpose: q.purpose, Self: n.Conns.NAT.Self(), Slots: uint16(a.Bringing(now)),
+		Version: wire.Version, Nonce: q.nonce, Purpose: q.purpose, Self: n.Conns.Self(), Slots: uint16(a.Bringing(now)),
 	}
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
 	if !a.Line.HasConnected() && q.to == a.observer && !a.State.TurnedAway() && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 || a.hurried && q.purpose == wire.ToJoin {
@@ -84,10 +84,11 @@ func (a *Asker) send(now unit.Instant, q question) {
 		m.Self = nat.AtWorst(m.Self)
 	}
 	if q.purpose == wire.ToRestock {
-		m.Self.Reach, m.Self.Other = q.reach, nil
+		m.Self.Reach, m.Self.Other, m.Self.Features = q.reach, nil, m.Self.Features&^wire.Branch
 	}
 	if q.purpose == wire.ToJoin {
 		a.brought, a.wasOpen = m.Slots > 0, n.Conns.NAT.Open()
+		a.quietUntil = now.Add(a.darkPause(now))
 	}
 	if q.toOrigin {
 		a.process = cmp.Or(a.process, uint8(q.nonce))

@@ -49,7 +49,7 @@ func (a *Asker) nextServer() netip.AddrPort {
 func (a *Asker) SparesOrigin() bool {
 	n, size := a.Node, max(1, a.Standing.Size())
 	oneOfMany := n.Crowd() == 0 || n.Crowd()/size > tuning.MostCallers // a joiner may not have heard yet
-	return oneOfMany && len(n.OwnServers()) > 0 && a.unanswered < 3*wire.MaxAssigned && n.Position.Depth() != 1
+	return oneOfMany && !n.BelongsAtTop() && len(n.OwnServers()) > 0 && a.unanswered < 3*wire.MaxAssigned && n.Position.Depth() != 1
 }
 
 // abandonOthers ends a joiner's other calls once one has been answered. An overloaded server would otherwise

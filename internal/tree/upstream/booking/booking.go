@@ -41,6 +41,7 @@ type booking struct {
 	confirmedAt unit.Instant
 
 	intent    wire.Intent
+	owner     search.Owner
 	search    search.Search
 	searching bool
 	retryAt   unit.Instant // when the next search may begin
@@ -48,7 +49,7 @@ type booking struct {
 }
 
 func (b *booking) init(c Config, intent wire.Intent, owner search.Owner) {
-	*b = booking{Config: c, intent: intent, search: search.New(c.Node, c.Line, c.Asker, owner)}
+	*b = booking{Config: c, intent: intent, owner: owner, search: search.New(c.Node, c.Line, c.Asker, owner)}
 }
 
 // Intent implements search.Owner.
@@ -116,7 +117,7 @@ func (b *booking) Renew(now unit.Instant) {
 	if since := now.Sub(b.confirmedAt); since > tuning.RenewLimit {
 		b.Cancel(now)
 	} else if since > tuning.RenewEvery {
-		b.Ask(now, b.Link)
+		b.owner.Ask(now, b.Link)
 	}
 }
 

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"net/netip"
 	"slices"
 
 	"umbra/internal/base/unit"
@@ -20,8 +21,9 @@ type Rendezvous struct {
 	booking
 	Counterpart *Rendezvous // the other picture's, or nil
 
-	lan        LAN
-	onlyToTime bool // the origin is booked to time the node. It takes too few rendezvous clients to stay on as its introducer.
+	lan         LAN
+	toldOfSlots bool // the last request had permits
+	onlyToTime  bool // the origin is booked to time the node. It takes too few rendezvous clients to stay on as its introducer.
 }
 
 // LAN tells the peers whose bursts would not pass through the viewer's line.
@@ -38,17 +40,41 @@ func (r *Rendezvous) Wants(identity.ID, bool) bool {
 	return !r.Guide.StayIn || r.Down.Children.Len() > 0
 }
 
+// Ask implements search.Owner. Each request tells the peer of the node's free slots.
+func (r *Rendezvous) Ask(now unit.Instant, l *parent.Link) {
+	m := r.Standing.Attach(now, l, wire.Rendezvous)
+	m.Self = r.Down.Subtree.ForIntroducer(now)
+	r.toldOfSlots = m.Self.Permit != wire.Permit{}
+	r.Node.Conns.Send(now, l.Conn, m)
+}
+
+// tellOfSlots renews the booking early if the node has come to have free slots, or has none left.
+func (r *Rendezvous) tellOfSlots(now unit.Instant) {
+	if has := r.Down.Subtree.ForIntroducer(now).Permit != (wire.Permit{}); has != r.toldOfSlots {
+		r.Ask(now, r.Link)
+	}
+}
+
 // Replace lets the rendezvous peer go, and has the next round look for another.
 func (r *Rendezvous) Replace(now unit.Instant) {
 	r.Cancel(now)
 	r.retryAt = now
 }
 
+// Resume books the introducer that the viewer had before its page was reloaded, since that is where its children will dial it.
+func (r *Rendezvous) Resume(now unit.Instant, introducer netip.AddrPort) {
+	if introducer.IsValid() && introducer != r.Parent.Last.Addr {
+		r.begin()
+		r.search.Consider(search.OpenAt(introducer))
+	}
+}
+
 // Keep renews the booking while the viewer needs it, and starts a search if it needs one that it lacks.
 func (r *Rendezvous) Keep(now unit.Instant, meter *measure.Meter) {
 	n := r.Node
-	placeless := (r.State.TurnedAway() || r.State.Intent() == wire.Need) && r.Standing.Detached() && n.Limits.MaxSlots > 0
-	unmeasured := placeless && (n.Uplink.Capacity() == 0 || meter.Due(now))
+	placeless := (r.State.TurnedAway() || r.State.Intent() == wire.Need) && r.Standing.Detached() && n.MayRelay()
+	replays := n.Replays && n.MayRelay()
+	unmeasured := (placeless || replays) && (n.Uplink.Capacity() == 0 || meter.Due(now))
 	// A joiner that has slots and gets no place may be refused only because nobody knows that it is open.
 	refused := r.State.Intent() == wire.Join && r.Standing.Detached() && r.Asker.Answered() && (r.State.TurnedAway() || now.Sub(r.State.Began()) > tuning.QueuedAfter)
 	untested := refused && n.SafeSlots() > 0 && n.Conns.NAT.TestDue(now.Add(tuning.RenewEvery))
@@ -58,12 +84,17 @@ func (r *Rendezvous) Keep(now unit.Instant, meter *measure.Meter) {
 	} else if r.introduces() && n.Counterpart != nil && !n.Conns.NAT.Open() && r.Link.ID() != n.Conns.OriginID {
 		hidden = hidden || n.SafeSlots()+n.Counterpart.SafeSlots() > 0 // it is about to have a place, or its counterpart has one
 	}
+	hidden = hidden || r.introduces() && r.Standing.Returns(now)
+	if budget, _ := n.PastBudget(); replays && budget >= n.Rate { // that peer also hears its offers
+		hidden = true
+	}
 	needsOrigin := untested && !unmeasured
 	if meter.WantsOrigin(now) && r.Parent.ID() != n.Conns.OriginID {
 		needsOrigin, unmeasured, hidden = true, false, false
 	}
 	if l := r.Link; l != nil {
 		if unmeasured && !r.lan.OnLAN(l.Conn) || (untested || needsOrigin) && l.ID() == n.Conns.OriginID || meter.TimedBy(l.Conn) || hidden && !r.onlyToTime && nat.CanIntroduce(&l.Peer.Contact) {
+			r.tellOfSlots(now)
 			r.Renew(now)
 			return
 		}
@@ -75,6 +106,12 @@ func (r *Rendezvous) Keep(now unit.Instant, meter *measure.Meter) {
 	r.begin()
 	r.onlyToTime = meter.WantsOrigin(now)
 	r.backOff(now, tuning.FirstSearchPause, tuning.LastRendezvousPause)
+	if replays {
+		for _, addr := range r.Asker.Servers() {
+			r.search.Consider(search.OpenAt(addr))
+		}
+		return
+	}
 	if unmeasured {
 		r.search.Consider(r.Asker.Partners()...)
 		return

@@ -18,8 +18,12 @@ import (
 	"umbra/internal/tuning"
 )
 
-// maxOpen bounds the unanswered requests that a stamp is still accepted for.
-const maxOpen = 12
+const (
+	// maxOpen bounds the unanswered requests that a stamp is still accepted for.
+	maxOpen = 12
+	// An answer that takes longer than slowAnswer may set the clock that much ahead, and is asked for again.
+	slowAnswer = time.Second
+)
 
 // Origin is asked for the time if none comes down the tree.
 type Origin interface {
@@ -92,6 +96,9 @@ func (t *Setter) Advance(now unit.Instant) unit.Instant {
 			n.Conns.Send(now, above.Conn, &wire.StampRequest{Leaf: root})
 		}
 	}
+	if t.mayOverrateLag(now) {
+		t.due = min(t.due, now)
+	}
 	if above == nil || !t.Wanted(now) {
 		return n.Stamps.Due()
 	}
@@ -103,6 +110,9 @@ func (t *Setter) Advance(now unit.Instant) unit.Instant {
 	}
 	pause := min(tuning.FirstRetry<<min(t.misses, 2), tuning.OrphanRetry) + 2*t.Line.Distance()
 	if now.Sub(t.askedAt) >= pause {
+		if t.misses > 0 {
+			t.borrow(now)
+		}
 		nonce := n.Rand.Uint64()
 		t.Asking(now, nonce)
 		n.Conns.Send(now, above.Conn, &wire.StampRequest{Leaf: stamp.LeafOf(nonce)})
@@ -114,6 +124,26 @@ func (t *Setter) Advance(now unit.Instant) unit.Instant {
 		}
 	}
 	return min(n.Stamps.Due(), t.askedAt.Add(pause))
+}
+
+// mayOverrateLag reports whether all answers have been slow, and it is time to try for a quick one. On a full line that would only add to the queue.
+func (t *Setter) mayOverrateLag(now unit.Instant) bool {
+	c := &t.Player.Clock
+	return c.Margin() > slowAnswer && now.Sub(c.SetAt()) >= tuning.LastRetry && t.Player.Lateness(now) > slowAnswer && t.Parent.Flowing(now) && !t.Line.Shortfall.Full()
+}
+
+// borrow takes the other picture's time, if the viewer says that it is behind only because it goes by another run's clock.
+// The other picture may have had its answer before this stream began, which is too early for overhear.
+func (t *Setter) borrow(now unit.Instant) {
+	played, tip := t.Player.Newest(), t.Node.Store.Tip()
+	if t.Node.Counterpart == nil || t.Counterpart == nil || played == nil || tip == nil || t.Player.State() != playout.Behind || t.Parent.ClockAgrees() {
+		return
+	}
+	other := &t.Counterpart.Player.Clock
+	if other.Run == played.Run && other.Run == tip.Run && other.Now(now).Sub(played.Time) <= playout.MaxLag {
+		t.Player.Clock.SetBy(other)
+		t.due = now // as in overhear
+	}
 }
 
 // OnStamp sets the clock, if the stamp answers the viewer's own request, and otherwise passes it on.
@@ -130,7 +160,7 @@ func (t *Setter) OnStamp(now unit.Instant, m *wire.Stamp) (set bool) {
 		return false
 	}
 	t.open, t.misses, t.due = slices.Delete(t.open, 0, i+1), 0, now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
-	if now.Sub(asked) > time.Second && t.refine < unit.Backoff(tuning.LastRetry) { // the clock may be that much ahead
+	if now.Sub(asked) > slowAnswer && t.refine < unit.Backoff(tuning.LastRetry) {
 		t.due = now.Add(t.refine.Next(n.Rand, time.Second, tuning.LastRetry))
 	}
 	n.Conns.OriginID = signed.Origin
@@ -141,8 +171,11 @@ func (t *Setter) OnStamp(now unit.Instant, m *wire.Stamp) (set bool) {
 }
 
 // overhear takes a verified answer to the other picture's request, if this one's stream comes from that run and still lacks its time.
+// It also takes a quick answer in place of slow ones.
 func (t *Setter) overhear(now, asked unit.Instant, signed *wire.SignedTime) {
-	if tip := t.Node.Store.Tip(); tip != nil && tip.Run == signed.Run && !t.Parent.ClockAgrees() {
+	if c := &t.Player.Clock; c.Run == signed.Run && c.Margin() > slowAnswer && now.Sub(asked) <= slowAnswer {
+		c.Set(now, asked, signed.Time, signed.Run)
+	} else if tip := t.Node.Store.Tip(); tip != nil && tip.Run == signed.Run && !t.Parent.ClockAgrees() {
 		t.Player.Clock.Set(now, asked, signed.Time, signed.Run)
 		t.due = now // only its own answer names the origin and brings its tree's bulletin
 	}

@@ -60,6 +60,7 @@ type Counter struct {
 	// Only the full node's are used.
 	counted census.Person
 	outage  census.Outage
+	sent    int64 // the steps of relayed bytes that have been counted
 
 	// While the viewer has no parent, its counts go to one party: this server, or the origin if it is zero.
 	server netip.AddrPort
@@ -111,7 +112,11 @@ func (c *Counter) self(now unit.Instant) (p wire.People) {
 	case playout.Live, playout.SourceIdle, playout.Ended:
 		p.Watching = 1
 	case playout.Behind:
-		p.Behind = 1
+		if c.Player.ShowsBridge(now) { // the origin knows which picture that is
+			p.Watching = 1
+		} else {
+			p.Behind = 1
+		}
 	case playout.Queued:
 		p.Queued = 1
 	case playout.Joining: // the small node may be much younger than the person's wait
@@ -148,11 +153,29 @@ func (c *Counter) countSelf(now, origin unit.Instant, self wire.People) {
 		c.counterpart.untold += min(uint32(c.losses.BeforeOther(player, lost)), census.MostLostAtOnce)
 	}
 	c.Relay.CountPlaying(origin, self, picture)
+	if self.Watching+self.Behind > 0 && c.Node.IsPhone() {
+		c.Relay.CountGiven(c.given())
+	}
 	if self.Queued > 0 {
 		c.Relay.CountStuck(c.Viewer.Stuck(now))
 	} else if self.Watching > 0 && c.Viewer.NeedsSmall(now) {
 		c.Relay.CountStuck(wire.Stuck{TooSlow: 1})
 	}
+}
+
+// given returns what the process passes on in both pictures. The bytes that do not fill a step wait for the next second.
+func (c *Counter) given() (g wire.Given) {
+	for _, counter := range [...]*Counter{c, c.counterpart} {
+		if counter != nil {
+			for range counter.Viewer.Children {
+				g.Givers, g.Fed = 1, g.Fed+1
+			}
+		}
+	}
+	full := c.full()
+	steps := min(full.Node.RelayedBytes/wire.GivenStep-full.sent, census.MostSent)
+	g.Sent, full.sent = uint32(steps), full.sent+steps
+	return g
 }
 
 // noteOutage has the seconds that are lost while the viewer hears nobody told again once it is back.
@@ -178,7 +201,14 @@ func (c *Counter) count(now unit.Instant) {
 	takes := speaks && c.full().counted.Take(now, origin)
 	switch {
 	case takes:
-		c.countSelf(now, origin, c.self(now))
+		self := c.self(now)
+		c.countSelf(now, origin, self)
+		if c.full().counted.ComesToSmall(c.Node.Small() && self.Watching > 0) {
+			c.Relay.CountComing()
+		}
+		if !c.Node.Small() && self.Watching > 0 && c.Player.MissesBridges(now) {
+			c.Relay.CountHollow()
+		}
 	case c.Relay.Due(origin):
 		c.countSelf(now, origin, wire.People{})
 	}

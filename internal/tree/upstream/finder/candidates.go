@@ -18,7 +18,8 @@ func (f *Finder) Intent() wire.Intent { return f.State.Intent() }
 
 // Wants implements search.Owner.
 func (f *Finder) Wants(id identity.ID, atOrigin bool) bool {
-	return !f.Guide.StayIn && f.Parent.Acceptable(id, atOrigin)
+	// After a takeover it may be long before a server learns the new origin's name, and it cannot wait for that to climb there.
+	return !f.Guide.StayIn && (f.Parent.Acceptable(id, atOrigin) || id.IsZero() && atOrigin && f.Node.BelongsAtTop())
 }
 
 // Dials implements search.Owner.
@@ -51,6 +52,10 @@ func (f *Finder) Dials() (atOnce, most int) {
 func (f *Finder) Waits(now unit.Instant, i int) bool {
 	l := f.Attempts[i].Link
 	switch {
+	case f.Standing.Returns(now): // it had no place indoors, and its own slot comes before one that an orphan could use
+		return l.Peer.ID != f.Parent.Last.ID && slices.ContainsFunc(f.Attempts, func(a search.Attempt) bool {
+			return a.Link.Peer.ID == f.Parent.Last.ID && a.Link.Dialling() && !a.Unanswered(now)
+		})
 	case f.Guide.Pause && !l.Indoors():
 		return true
 	case !f.State.Joins():

@@ -71,6 +71,8 @@ type Finder struct {
 	vacateAt   unit.Instant // when it may next ask for a place to that end
 	feederAt   unit.Instant // when it may next dial a neighbour
 	refuge     refuge
+
+	vacateBackoff unit.Backoff // of a relay below a phone
 }
 
 // Init prepares f, which must not be copied afterwards, and starts to join.
@@ -121,10 +123,12 @@ func (f *Finder) settle(now unit.Instant) {
 }
 
 // leave gives up the node's place, and sends its children away. The caller then has it join or rest.
-func (f *Finder) leave(now unit.Instant) {
+func (f *Finder) leave(now unit.Instant) { f.leaveWith(now, &wire.Bye{}) }
+
+func (f *Finder) leaveWith(now unit.Instant, bye *wire.Bye) {
 	f.Down.HandOver(now)
 	f.Parent.Trouble = parent.Silent // so the parent is not reported as having failed
-	f.Node.Conns.Close(now, f.Parent.Link.Conn)
+	f.Node.Conns.CloseWith(now, f.Parent.Link.Conn, bye)
 	f.Parent.Last = wire.Contact{}
 	f.settle(now)
 	f.State.Release()
@@ -144,6 +148,10 @@ func (f *Finder) Rest(now unit.Instant) {
 // adopt makes l the parent, and only then lets the old one go.
 func (f *Finder) adopt(now unit.Instant, l *parent.Link) {
 	n, trouble := f.Node, f.Parent.Trouble
+	if l.Peer.Features.Has(wire.FeedsLeaves) && f.Down.Children.Len() > 0 { // it has taken a child since it asked
+		f.abandon(now, l)
+		return
+	}
 	if !f.Parent.Last.ID.IsZero() {
 		f.countMove()
 	}

@@ -82,11 +82,12 @@ func (f *Finder) MakeRoom(now unit.Instant) {
 	if f.rescuedBy && f.Parent.Link != nil && f.MayClimb(now) && !f.Parent.Late(now) {
 		f.askToVacate(now)
 	}
+	f.leavePhone(now)
 	if n.Small() { // those whom few relays can feed have no other picture to turn to
 		scarce &^= wire.OverIPv4.Set() | wire.OpenIPv4.Set()
 	}
 	// The origin is reached at each of the link's addresses, so every class could use a slot there.
-	if scarce == 0 || f.Parent.Link == nil || f.Standing.Newcomer() || n.Position.Depth() > 1 && scarce&nat.ServedBy(&f.Parent.Link.Peer.Contact) == 0 {
+	if scarce == 0 || f.Parent.Link == nil || n.BelongsAtTop() || f.Standing.Newcomer() || n.Position.Depth() > 1 && scarce&nat.ServedBy(&f.Parent.Link.Peer.Contact) == 0 {
 		f.roomAt = 0
 		return
 	}

@@ -86,7 +86,7 @@ func (f *Finder) steer(now unit.Instant) unit.Instant {
 	if now >= f.retryAt {
 		f.tryFallbacks(now, urgent)
 	}
-	fallbacksAreFull := f.Node.Position.Short != 0 || len(f.Node.OwnServers()) > 0
+	fallbacksAreFull := f.Node.Position.Short != 0 || len(f.Node.OwnServers()) > 0 || f.Standing.Returns(now)
 	if len(f.Queue) == 0 && !f.HasAsked() || m.InNeed() || urgent && fallbacksAreFull && !hasStandby {
 		f.Asker.AskForRescue(now, urgent, hasStandby)
 	}
@@ -98,13 +98,15 @@ func (f *Finder) steer(now unit.Instant) unit.Instant {
 func (f *Finder) mustQueueAgain(now unit.Instant) bool {
 	moving := f.State.Intent() == wire.Displaced && f.Parent.Trouble == parent.Healthy && !f.Empty()
 	lost := f.CutOff() && !moving && f.Node.Position.Short != 0 || f.Parent.Link == nil && f.Player.Want(now) == 0
-	return f.Standing.Joiner() && lost && f.Down.Children.Len() == 0 && !f.HasAsked()
+	return f.Standing.Joiner() && !f.Standing.Returns(now) && lost && f.Down.Children.Len() == 0 && !f.HasAsked()
 }
 
 // runsOutOfTime reports whether a viewer that has been playing will soon lose chunks, though its own line would carry them and others have them.
 func (f *Finder) runsOutOfTime(now unit.Instant) bool {
 	switch {
 	case f.Standing.Joiner():
+		return false
+	case !f.CutOff() && f.Node.LateLikeAll(f.Player.Lateness(now)):
 		return false
 	case f.CutOff() && now.Sub(f.State.Began()) >= tuning.NeedAfter+tuning.MoveTrips*f.Line.Distance():
 		return true

@@ -43,6 +43,8 @@ type Shortfall struct {
 	Carried     time.Duration // for how long the stream has come fast enough since the viewer last gave up
 	TooSlow     bool          // the viewer has given up, and its line has not carried the stream since
 
+	dropped, queued bool // an interval since enoughAt has had heavy loss and no queue; or has had a queue
+
 	// Swamped says that in the last interval the stream came far too slowly, without a pause, through a long queue or with heavy loss.
 	Swamped bool
 	spacing spacing
@@ -103,7 +105,13 @@ func (s *Shortfall) tally(now unit.Instant, span time.Duration) {
 	switch {
 	case s.enoughAt == now:
 		s.Choked, s.ChokedAgain, s.Carried = 0, 0, s.Carried+span
+		s.dropped, s.queued = false, false
 	case s.Full():
+		if s.newest > lane.StrainQueue {
+			s.queued = true
+		} else {
+			s.dropped = true
+		}
 		if s.Choked < ChokedFor {
 			s.chokedBy = s.last
 		} else if s.last != s.chokedBy {
@@ -115,6 +123,9 @@ func (s *Shortfall) tally(now unit.Instant, span time.Duration) {
 		s.TooSlow = false
 	}
 }
+
+// Policed reports whether the stream is choked by loss alone, as by a limit on its rate.
+func (s *Shortfall) Policed() bool { return s.dropped && !s.queued }
 
 // Strained reports whether there is any sign that the line is full. The viewer then reports no relay for failing it.
 func (s *Shortfall) Strained() bool { return s.TooSlow || s.Choked > 0 || s.Full() }

@@ -67,7 +67,7 @@ func (p *Parent) Diagnose(now unit.Instant) (Trouble, unit.Instant) {
 	}
 	if now >= p.compareAt {
 		lateness := p.player.Lateness(now)
-		p.isSlow = p.compareAt != 0 && p.Late(now) && lateness > p.lateness-tuning.SlowFor/20 && p.ClockAgrees()
+		p.isSlow = p.compareAt != 0 && p.Late(now) && lateness > p.lateness-tuning.SlowFor/20 && p.ClockAgrees() && !n.LateLikeAll(lateness)
 		p.compareAt, p.lateness = now.Add(tuning.SlowFor), lateness
 	}
 	// A parent that has nothing to send is not slow. If it counted as that, a pause at the origin would put the whole audience in need.

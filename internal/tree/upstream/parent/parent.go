@@ -87,6 +87,9 @@ func (p *Parent) Assemble(now unit.Instant, l *Link, d *wire.Data) *chunk.Slice 
 		return held
 	}
 	slice, err := p.verifier.Slice(raw)
+	if err != nil && p.player.TakesHollow(now) {
+		slice, err = chunk.OpenHollow(p.verifier, raw)
+	}
 	if err != nil {
 		p.node.Counters.Forged++
 		p.Avoid(now, l)

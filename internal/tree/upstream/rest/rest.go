@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
@@ -34,6 +35,8 @@ type Finder interface {
 	Rest(now unit.Instant)
 	Join(now unit.Instant)
 	Rescue(now unit.Instant)
+	StepOut(now unit.Instant) (keeper wire.Contact)
+	Return(now unit.Instant, last wire.Contact)
 }
 
 // Config is what a Rest works with.
@@ -60,6 +63,11 @@ type Rest struct {
 	saggedAt     unit.Instant // when the viewer last gave up a line that had been sound, or zero
 	// keepsClaim says that the viewer had played. Its line is only thought to be slow, so it comes back as an orphan.
 	keepsClaim bool
+	// keeper is the parent that keeps a slot until keptUntil, in case the user wants the picture back.
+	keeper    wire.Contact
+	keptUntil unit.Instant
+
+	throttle throttle
 }
 
 // small returns the Rest of the process's node in the small picture's tree, or nil if it has none.
@@ -72,10 +80,13 @@ func (r *Rest) small() *Rest {
 
 // Round begins or ends a rest.
 func (r *Rest) Round(now unit.Instant) {
+	r.judgeTCP(now)
 	switch {
 	case r.Forgone:
 		r.until, r.keepsClaim = now, false
-		r.Finder.Rest(now)
+		if keeper := r.Finder.StepOut(now); !keeper.ID.IsZero() {
+			r.keeper, r.keptUntil = keeper, now.Add(tuning.MostAway)
+		}
 	case r.State.Is(state.Resting):
 		if now >= r.ends() && !r.awaitsSmall(now) {
 			r.end(now)
@@ -95,6 +106,9 @@ func (r *Rest) begin(now unit.Instant) {
 	if r.Line.Shortfall.Carried >= recoveredAfter || r.HasSmall && r.Player.Admitted() && r.taken == 0 {
 		r.saggedAt = now
 	}
+	if r.suspectThrottle(now) {
+		r.taken = 0
+	}
 	r.until = now.Add(unit.Jitter(r.Node.Rand, r.length(now)))
 	r.taken++
 	r.Line.Shortfall.GaveUp()
@@ -105,9 +119,12 @@ func (r *Rest) begin(now unit.Instant) {
 }
 
 func (r *Rest) end(now unit.Instant) {
-	if r.keepsClaim {
+	switch {
+	case r.keepsClaim:
 		r.Finder.Rescue(now)
-	} else {
+	case now < r.keptUntil:
+		r.Finder.Return(now, r.keeper)
+	default:
 		r.Finder.Join(now)
 	}
 	r.State.ForgetRest()

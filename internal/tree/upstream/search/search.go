@@ -182,6 +182,25 @@ func (s *Search) Consider(offers ...wire.Offer) {
 			s.markTried(o.ID)
 		}
 	}
+	if s.owner.Intent() >= wire.Displaced {
+		slices.SortStableFunc(s.Queue, func(a, b wire.Offer) int { return s.ease(&b) - s.ease(&a) })
+	}
+}
+
+// ease puts phones with several slots before all other candidates, since a relay's last slot is mostly gone by the time that a browser has
+// dialled it. Those that the viewer's own servers introduce come first, because it is connected there already.
+// A phone's slot that comes with a permit has been counted as this viewer's, and beats any that many have heard of.
+func (s *Search) ease(o *wire.Offer) (ease int) {
+	counted := o.Permit != wire.Permit{}
+	if !o.Features.Has(wire.FeedsLeaves) || o.Free <= 1 && !counted {
+		return 0
+	}
+	for _, good := range [...]bool{counted, counted, o.Free > 1, slices.Contains(s.node.OwnServers(), o.Via)} {
+		if good {
+			ease++
+		}
+	}
+	return ease
 }
 
 // mayReach reports whether a dial is worth trying. With few others to try, a viewer in need also tries a relay that may be open without knowing it.
@@ -294,6 +313,10 @@ func (s *Search) askNext(now unit.Instant) {
 		}
 	}
 	for i := 0; i < len(s.Attempts) && room > 0; i++ {
+		if a := &s.Attempts[i]; a.Requests == 0 && a.Link.Peer.Features.Has(wire.FeedsLeaves) && !s.node.Conns.CanReach(&a.Link.Peer.Contact) {
+			s.node.Conns.Close(now, a.Link.Conn) // the node has become a branch since it dialled
+			return
+		}
 		if a := &s.Attempts[i]; !a.Link.Dialling() && a.Requests == 0 && !s.owner.Waits(now, i) {
 			a.Requests, room = 1, room-1
 			s.owner.Ask(now, a.Link)

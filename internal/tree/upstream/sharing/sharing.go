@@ -38,7 +38,7 @@ func New(node *local.Node, guide *building.Guide, origin Origin) Claim {
 // measured reports whether the node's slots come from measuring the whole line. If the user has set its share, they do not.
 func (s *Claim) measured() bool {
 	n := s.node
-	return n.Uplink.Limit == 0 && !n.Uplink.Declared() && n.Limits.MaxSlots > 0
+	return n.Uplink.Limit == 0 && !n.Uplink.Declared() && n.MayRelay()
 }
 
 // lineAddress returns the address by which the node's line is known, and the origin's in that family. That is IPv4
@@ -80,7 +80,7 @@ func (s *Claim) Round(now unit.Instant) {
 		}
 		n.Conns.SendPlain(now, origin, &wire.LineClaim{Nonce: s.nonce, Line: n.Line, Tag: n.ID.Tag(), Holds: !s.yields})
 	}
-	besideOrigin := wire.ScopeOf(own) == wire.Public && slices.ContainsFunc(n.Conns.Origins, func(o netip.AddrPort) bool { return wire.HostOf(own).Contains(o.Addr()) })
+	besideOrigin := !n.BelongsAtTop() && wire.ScopeOf(own) == wire.Public && slices.ContainsFunc(n.Conns.Origins, func(o netip.AddrPort) bool { return wire.HostOf(own).Contains(o.Addr()) })
 	n.MostChildren, s.allowed = &s.allowed, 0
 	switch {
 	case member && !affordable:

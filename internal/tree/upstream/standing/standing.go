@@ -28,14 +28,17 @@ type Config struct {
 
 // Standing is a viewer's claim to a place.
 type Standing struct {
-	Born   unit.Instant // when its user began to wait
-	Person bool         // it is not a server
+	Born unit.Instant // when its user began to wait
+	// WaitedBefore is how long that user had been here before the page was last reloaded.
+	WaitedBefore time.Duration
+	Person       bool // it is not a server
 	// StandsIn says that this is the small picture's node of a viewer that has been watching, and lacks the full one.
 	StandsIn    bool
 	Counterpart *Standing // the other picture's, or nil
 
 	c            Config
 	trustedSince unit.Instant // when it started playing, or last failed its children
+	returnsUntil unit.Instant
 	// After a failed trial the node says that it brings no room, until doubtedUntil or until its reach changes.
 	doubtedUntil unit.Instant
 	doubted      wire.Reach
@@ -56,6 +59,17 @@ func (s *Standing) Newcomer() bool {
 // Joiner reports whether the node must wait behind those who are watching. A viewer that has played either picture is one of those in both trees.
 func (s *Standing) Joiner() bool { return s.Newcomer() && !s.SpeaksForViewers() }
 
+// Waited returns how long the user has been here, which decides the viewer's turn for the full picture.
+func (s *Standing) Waited(now unit.Instant) time.Duration { return now.Sub(s.Born) + s.WaitedBefore }
+
+// Return says that the node had a place until its page was reloaded, and had been playing for so long.
+func (s *Standing) Return(now unit.Instant, age time.Duration) {
+	s.returnsUntil, s.trustedSince = now.Add(tuning.ReturnFor), now.Add(-age)
+}
+
+// Returns reports whether the node still has the claim of that place. It may then have any free slot, but takes none from a viewer.
+func (s *Standing) Returns(now unit.Instant) bool { return now < s.returnsUntil }
+
 // SpeaksForViewers reports whether somebody who has been watching depends on the node, whatever it has played itself:
 // the same viewer in the other picture, or a screen that it has been feeding indoors.
 func (s *Standing) SpeaksForViewers() bool {
@@ -71,10 +85,17 @@ func (s *Standing) Size() uint32 { return s.c.Down.Subtree.Totals().Size }
 // Reported returns how many of its slots a joiner can say that it brings. A relay
 // behind a symmetric NAT reports only what it feeds, because few joiners can reach it. So does one whose trial has just failed.
 func (s *Standing) Reported(now unit.Instant, slots int) int {
-	if self := s.c.Node.Conns.NAT.Self(); nat.NeedsOpen(&self) || now < s.doubtedUntil && self.Reach == s.doubted {
+	if self := s.c.Node.Conns.NAT.Self(); nat.NeedsOpen(&self) || now < s.doubtedUntil && self.Reach == s.doubted || s.SettlesForLeaf(now) {
 		return min(slots, s.c.Down.Children.Staying())
 	}
 	return slots
+}
+
+// SettlesForLeaf reports whether the node is a phone that has asked in vain for a place in which it could relay. Only other devices can
+// give it one, and a crowd may have too few of those. It then waits like any leaf, and asks again for a part of each minute.
+func (s *Standing) SettlesForLeaf(now unit.Instant) bool {
+	const asksFor = 20 * time.Second
+	return s.c.Node.IsPhone() && !s.c.Node.Small() && s.c.Parent.Link == nil && s.Newcomer() && now.Sub(s.Born)%time.Minute > asksFor
 }
 
 // FailedTrial notes that the viewer whose place this one was to take could not reach it.
@@ -92,7 +113,7 @@ func (s *Standing) FailedChildren(now unit.Instant) { s.trustedSince = now }
 // age returns how long the node has been playing and has not failed its children.
 // Time in the queue does not count, so that it gives no seniority over those who were watching.
 func (s *Standing) age(now unit.Instant) time.Duration {
-	if s.Newcomer() {
+	if s.Newcomer() && !s.Returns(now) {
 		s.trustedSince = now
 	}
 	return now.Sub(s.trustedSince)

@@ -30,7 +30,7 @@ export class ArchivedShow {
   seconds() {
     return Promise.race([this.#failure, new Promise((found, failed) => askKeepers(this.#keepers, this.#node, (show) => {
       if (!show) return failed(this.#unanswered());
-      found(this.#seconds = show.chunks.map(({ name, timeMs, keyframe }) => ({ name, seq: parseInt(name), picture: "full", timeMs, keyframe })));
+      found(this.#seconds = show.chunks.map((chunk) => ({ ...chunk, seq: parseInt(chunk.name), picture: "full" })));
     }))]);
   }
 
@@ -43,11 +43,11 @@ export class ArchivedShow {
     const request = this.#asked.get(name);
     this.#asked.delete(name);
     const answer = await request;
-    if (answer === "unanswered") throw this.#unanswered();
+    if (answer === "unanswered" || answer === "busy") throw this.#unanswered();
     if (typeof answer !== "object") return undefined;
     const { genuine, bytes } = await this.#node.ask({ kind: "open", name, bytes: answer.body });
     if (genuine) return bytes;
-    this.#keepers.shun(answer.from);
+    this.#keepers.shun(answer.from, name);
     return this.read(second);
   }
 

@@ -21,6 +21,9 @@ const ROUNDING_S = 0.002;
 
 /** @typedef {{title: string, detail: string}} Note */
 
+/** @type {Note} */
+const MAYBE_OFF_AIR = { title: "This may be from off air", detail: "Nobody knows whether the show was on air at this moment." };
+
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
 /** @param {number} s */
@@ -34,6 +37,7 @@ const length = (s) => (s < 120 ? plural(s, "second") : plural(s / 60, "minute"))
  */
 function noteBetween(last, next) {
   const fromMs = last.timeMs + last.lengthS * 1000, gapS = (next.timeMs - fromMs) / 1000;
+  if (next.afterEnd && gapS > UNEVEN_S) return { title: "The show was off air", detail: `The picture skips ${length(gapS)} from ${utc(fromMs)} UTC.` };
   if (next.seq === last.seq + 1) return gapS > BREAK_S ? { title: "There was a break", detail: `Nothing was sent for ${length(gapS)}.` } : undefined;
   return gapS > UNEVEN_S ? { title: "A part is missing", detail: `The picture skips ${length(gapS)} from ${utc(fromMs)} UTC.` } : undefined;
 }
@@ -61,6 +65,7 @@ export class PastPicture extends Screen {
   /** When the video last had something to show. */
   #fedAtMs = 0;
   #trouble = "";
+  #isLive = false;
 
   /**
    * @param {HTMLVideoElement} video
@@ -96,6 +101,18 @@ export class PastPicture extends Screen {
     [this.#source, this.loaded] = [undefined, false];
   }
 
+  /** @param {Status} status */
+  follow(status) {
+    super.follow(status);
+    this.#isLive = status.state === "live";
+  }
+
+  /** How long the video can play on with what it has been given. */
+  get #inHandS() {
+    const last = this.#last;
+    return last && !this.#leadIn ? Math.max(0, last.startS + last.lengthS - (this.#aimS || this.video.currentTime) - UNEVEN_S) : 0;
+  }
+
   get playheadMs() {
     return Number.isNaN(this.#aimMs) ? this.#source?.timeAt(this.video.currentTime) ?? NaN : this.#aimMs;
   }
@@ -113,22 +130,24 @@ export class PastPicture extends Screen {
     const { video } = this, now = performance.now();
     if (this.showing && (video.paused || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA)) this.#fedAtMs = now;
     while (this.showing && this.#notes[0]?.atS <= video.currentTime + ROUNDING_S) this.#note = { ...this.#notes.splice(0, 1)[0], untilMs: now + NOTE_MS };
-    if (now - this.#fedAtMs > WAITING_MS) return { title: this.showing ? "Waiting for the next second" : "Going to that moment", detail: this.#trouble };
+    if (now - this.#fedAtMs > WAITING_MS) return { title: this.showing ? "Waiting for the next second" : "Going to that moment", detail: this.#trouble || this.#past.delay };
     return this.#note && now < this.#note.untilMs ? this.#note : undefined;
   }
 
   /** Fills the video for one seek. @param {number} seek @param {number} atMs */
   async #play(seek, atMs) {
-    let second = await this.#past.startFor(atMs);
+    /** @type {import("./seconds.js").Player} */
+    const player = { inHandMs: () => this.#inHandS * 1000, liveMs: () => (this.#isLive ? this.originMs : NaN), isOver: () => seek !== this.#seek };
+    let second = await this.#past.startFor(atMs, player);
     while (!second && seek === this.#seek) {
       this.#trouble = this.#past.trouble || "Nothing of the show has been archived.";
       await pause(2 * RETRY_MS);
-      second = await this.#past.startFor(atMs);
+      second = await this.#past.startFor(atMs, player);
     }
     while (second && seek === this.#seek) {
       const segment = await this.#load(second, seek);
       if (segment && seek === this.#seek) this.#place(second, segment, atMs);
-      second = await this.#waitForNext(second, seek);
+      second = await this.#waitForNext(second, seek, player);
     }
   }
 
@@ -138,8 +157,9 @@ export class PastPicture extends Screen {
     // A program that has restarted begins its timeline again.
     const offsetS = !last ? 0 : segment.startS + last.offsetS > last.startS ? last.offsetS : last.startS + last.lengthS - segment.startS;
     const [startS, lengthS, aimIntoS] = [segment.startS + offsetS, segment.endS - segment.startS, (atMs - second.timeMs) / 1000];
-    const note = last ? noteBetween(last, second) : atMs && aimIntoS < -UNEVEN_S ? this.#notThere() : undefined;
+    const note = last ? noteBetween(last, second) : atMs && aimIntoS < -UNEVEN_S ? this.#notThere(second) : undefined;
     if (note && aimIntoS < 0) this.#notes.push({ ...note, atS: startS });
+    if (second.maybeOffAir && aimIntoS < lengthS) this.#notes.push({ ...MAYBE_OFF_AIR, atS: startS });
     this.#last = { ...second, lengthS, startS, offsetS };
     this.#source?.keepFrom(this.video.currentTime - BEHIND_S);
     if (!this.#leadIn) return this.#source?.add(segment, offsetS);
@@ -157,13 +177,14 @@ export class PastPicture extends Screen {
    * Gives the next second once the video has room for it and somebody has it, or nothing if this seek is over.
    * @param {import("./seconds.js").Held} second
    * @param {number} seek
+   * @param {import("./seconds.js").Player} player
    */
-  async #waitForNext(second, seek) {
+  async #waitForNext(second, seek, player) {
     for (; seek === this.#seek; await pause(LOOK_EVERY_MS)) {
       const last = this.#last;
       if (this.failed) return void this.#passFailure();
       if (last && !this.#leadIn && last.startS > (this.#aimS || this.video.currentTime) + AHEAD_S) continue;
-      const next = await this.#past.after(second);
+      const next = await this.#past.after(second, player);
       if (next || seek !== this.#seek) return next;
       if (!last || this.#hasRunDry()) return void this.#onCaughtUp();
       if (this.#leadIn) this.#endLeadIn(last.startS);
@@ -172,9 +193,9 @@ export class PastPicture extends Screen {
     return undefined;
   }
 
-  /** @returns {Note} */
-  #notThere() {
-    return { title: "That moment is missing", detail: `${this.#past.trouble} This is the next one that can be played.`.trim() };
+  /** @param {Second} next @returns {Note} */
+  #notThere(next) {
+    return { title: next.afterEnd ? "The show was off air" : "That moment is missing", detail: `${this.#past.trouble} This is the next one that can be played.`.trim() };
   }
 
   /** @param {import("./seconds.js").Held} second @param {number} seek */

@@ -1,4 +1,4 @@
-// Where a program's page gets the past. The program keeps what it has played, and asks the keepers for the rest.
+// Where a program's page gets the past. The program keeps what it has played, and asks other peers or the keepers for the rest.
 
 import { Refusal, request, send } from "../api.js";
 
@@ -22,4 +22,24 @@ const holderAt = (path) => ({
   },
 });
 
-export const holders = { played: holderAt("/past/played"), archived: holderAt("/past/archived") };
+/** The request that other peers have yet to answer. */
+let fetching = new AbortController();
+fetching.abort();
+
+/** @type {Peers} */
+const peers = {
+  async fetch({ seq, picture, timeMs }, inHandMs) {
+    fetching.abort();
+    const { signal } = fetching = new AbortController();
+    const query = `seq=${seq}&picture=${picture}&timeMs=${Math.round(timeMs)}&inHandMs=${Math.round(inHandMs)}`;
+    return fetch(`/past/fetched?${query}`, { signal }).then((answer) => answer.json()).catch(() => ({ busy: signal.aborted }));
+  },
+  segment: holderAt("/past/fetched").segment,
+  lookBack(on) {
+    if (on || fetching.signal.aborted) return;
+    fetching.abort();
+    send("/past/return").catch(() => {});
+  },
+};
+
+export const holders = { played: holderAt("/past/played"), peers, archived: holderAt("/past/archived") };

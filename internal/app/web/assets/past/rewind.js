@@ -1,5 +1,5 @@
 // Going back during the show: which of the live picture and the past has the video, and the ways to ask for either.
-// umbra goes on receiving, keeping and relaying all the while. A page loads this after its first picture.
+// umbra keeps its place, and goes on relaying, all the while. A page loads this after its first picture.
 
 import { find, make } from "../dom.js";
 import { clockTime, utc } from "../format.js";
@@ -16,6 +16,8 @@ const SHORT_PAUSE_MS = 1200;
 const [LIVE_LAG_MS, NEAR_LIVE_MS] = [3000, 1000];
 /** If the live picture has not come back by then, the page says why. */
 const RETURN_MS = 1500;
+/** A page that goes this far back does not need the live video soon, and may lend its slot to others who look back. */
+const FAR_BACK_MS = 30000;
 const READ_PLAYED_EVERY_MS = 5000;
 /** A marker or a start that is older than this is taken for another day's, and does not stretch the timeline. */
 const LONGEST_SHOW_MS = 12 * 3600000;
@@ -28,7 +30,6 @@ export class Rewind {
   #past;
   #picture;
   #timeline;
-  #hasKeepers;
   /** "absent" while the video is the gateway's. @type {"absent" | "live" | "past" | "returning"} */
   #mode = "live";
   #timer = 0;
@@ -38,16 +39,15 @@ export class Rewind {
   /**
    * @param {HTMLVideoElement} video
    * @param {Live} live
-   * @param {{played: Holder, archived: Holder}} holders
+   * @param {Holders} holders
    * @param {() => boolean} hasKeepers
    * @param {() => void} redraw
    */
-  constructor(video, live, { played, archived }, hasKeepers, redraw) {
+  constructor(video, live, holders, hasKeepers, redraw) {
     this.#video = video;
     this.#live = live;
-    this.#hasKeepers = hasKeepers;
     this.redraw = redraw;
-    const past = this.#past = new Past(played, archived, hasKeepers);
+    const past = this.#past = new Past(holders, hasKeepers);
     this.#picture = new PastPicture(video, past, () => this.toLive());
     this.#timeline = new Timeline(video, this, () => past.readArchived());
     reword({ paused: { label: "Paused", tone: "plain" } });
@@ -102,6 +102,7 @@ export class Rewind {
     if (this.#mode !== "past") return;
     holdStill(this.#video);
     this.#picture.leave();
+    this.#past.lookBack(false);
     this.#mode = "returning";
     this.#live.returnToLive();
     this.#timer = setTimeout(() => this.#endReturn(), RETURN_MS);
@@ -124,9 +125,10 @@ export class Rewind {
   show(status, present) {
     this.#status = status;
     if (!present) this.#picture.leave();
+    if (!present && this.#mode === "past") this.#past.lookBack(false);
     if (!present || this.#mode === "absent") this.#mode = present ? "live" : "absent";
     const [endMs, isPast] = [this.#endMs, this.#mode === "past"];
-    const isOfThisShow = (/** @type {number} */ timeMs) => timeMs > endMs - LONGEST_SHOW_MS && timeMs < endMs && this.#hasKeepers();
+    const isOfThisShow = (/** @type {number} */ timeMs) => timeMs > endMs - LONGEST_SHOW_MS && timeMs < endMs;
     const markers = pastMarkers().map(({ name, time_ms }) => ({ name, atMs: time_ms - LEAD_IN_MS }));
     const named = [status?.programme?.starts_ms ?? 0, ...markers.map(({ atMs }) => atMs)].filter(isOfThisShow);
     const startMs = Math.min(this.#past.span.fromMs, ...named, this.#shownMs || Infinity);
@@ -166,6 +168,7 @@ export class Rewind {
     holdStill(this.#video);
     if (this.#mode !== "past") this.#live.leave();
     this.#mode = "past";
+    this.#past.lookBack(this.#nowMs - atMs > FAR_BACK_MS);
     this.#picture.go(atMs, paused);
     this.redraw();
   }
@@ -183,12 +186,13 @@ export class Rewind {
    * A pause in a hidden page is the browser's, as when a phone is locked, and ends at live.
    */
   #notePause() {
-    const atMs = this.#live.sourceTimeMs;
-    if (this.#mode !== "live" || !this.#live.paused || !atMs || document.hidden) return;
+    if (this.#mode !== "live" || !this.#live.paused || document.hidden) return;
     clearTimeout(this.#timer);
     const timer = this.#timer = setTimeout(async () => {
+      // A busy browser tells of a frame well after it has drawn it, so the frame is not yet known at the pause itself.
+      const atMs = this.#live.sourceTimeMs;
       // With no room for a store, the pause ends at live.
-      if (await this.#past.hasPlayed(atMs) && timer === this.#timer && this.#mode === "live" && this.#live.paused) this.#showPast(atMs, true);
+      if (atMs && await this.#past.hasPlayed(atMs) && timer === this.#timer && this.#mode === "live" && this.#live.paused) this.#showPast(atMs, true);
     }, SHORT_PAUSE_MS);
   }
 

@@ -45,15 +45,19 @@ export class Store {
   /** @type {Entry[]} */
   #entries = [];
   #keys = 0;
-  #mostBytes = KEPT_BYTES;
+  #mostBytes;
   /** Undefined if the browser refuses. */
   #database = openDatabase().catch(() => undefined);
 
+  constructor(mostBytes = KEPT_BYTES) {
+    this.#mostBytes = mostBytes;
+  }
+
   /** @param {Kept} chunk */
   add(chunk) {
-    const { seq, picture, timeMs, keyframe } = chunk;
+    const { seq, picture, timeMs, keyframe, afterEnd } = chunk;
     /** @type {Entry} */
-    const entry = { second: { seq, picture, timeMs, keyframe }, key: this.#keys++, size: chunk.bytes.length, inMemory: chunk };
+    const entry = { second: { seq, picture, timeMs, keyframe, afterEnd }, key: this.#keys++, size: chunk.bytes.length, inMemory: chunk };
     this.#entries.push(entry);
     this.#trim();
     const bound = this.#mostBytes;
@@ -69,7 +73,7 @@ export class Store {
     return this.#entries.map(({ second }) => second);
   }
 
-  /** Gives a chunk with its signed header, or nothing if it is no longer kept. @param {Second} wanted @returns {Promise<Kept | undefined>} */
+  /** Gives a chunk with its signed header, or nothing if it is no longer kept. @param {{seq: number, picture: PictureName}} wanted @returns {Promise<Kept | undefined>} */
   async read({ seq, picture }) {
     const entry = this.#entries.find(({ second }) => second.seq === seq && second.picture === picture);
     if (!entry || entry.inMemory) return entry?.inMemory;

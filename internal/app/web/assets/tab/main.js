@@ -13,7 +13,6 @@ import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "../memory.js";
 import { DELAYED, missingFeature, startAnew } from "./node.js";
-import { saving } from "./saving.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
@@ -110,8 +109,12 @@ function leaveGateway() {
   picture.resume();
 }
 
+/** It is empty unless the page has given up. */
+let whyNotRunning = "";
+
 /** Says why umbra cannot run here. @param {string} why */
 function giveUp(why) {
+  whyNotRunning = why;
   if (broadcast.gateway && picture.decodable && !replaying) useGateway(() => why);
   else cannotPlay(why);
 }
@@ -229,7 +232,6 @@ document.documentElement.classList.toggle("embedded", self !== top);
 if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
   write({ "other-view": "Return to live" });
-  show({ "full-only": saving.on });
   if (onlyReplay) find("other-view", HTMLAnchorElement).style.display = "none";
 }
 // In another site's frame, the browser may not let the page remember its language.
@@ -248,4 +250,5 @@ const obstacle = picture.decodable ? missingFeature() : NO_H264;
 if (obstacle) giveUp(obstacle);
 else if (replaying) replay();
 else watchLive();
+if (!replaying && new URLSearchParams(location.search).has("check")) import("./check.js").then(({ checkDevice }) => checkDevice(video, () => whyNotRunning), startAnew);
 self.umbraStarted = true;

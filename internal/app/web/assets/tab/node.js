@@ -137,7 +137,7 @@ export class Node {
       running?.terminate();
       take({ kind: "failed", why: `umbra cannot run in this page: ${why}.` });
     };
-    const whole = "replay" in start || !!history.state?.wholeNode;
+    const whole = "replay" in start || !!start.onlyReplays || !!history.state?.wholeNode;
     // A node that has stopped may have met a function that it lacks. So the page starts anew, with all of them.
     const reloadWhole = () => {
       running?.terminate();

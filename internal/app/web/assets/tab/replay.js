@@ -1,4 +1,4 @@
-// The replay in a page that runs umbra itself: chunks from keepers, each checked against the origin's signature.
+// The replay in a page that runs umbra itself: chunks from peers and keepers, each checked against the origin's signature.
 
 import { bufferedEnd } from "../distance.js";
 import { find, write } from "../dom.js";
@@ -8,20 +8,25 @@ import { Screen } from "../screen.js";
 import { followHeadings } from "./headings.js";
 import { Keepers } from "./keepers.js";
 import { DELAYED, Node, pause } from "./node.js";
-import { survey, whyUnanswered } from "./show.js";
+import { blockAt, Outline } from "./outline.js";
+import { choiceAmongPeers, ReplayPeers } from "./replay-peers.js";
+import { askKeepers, survey, whyUnanswered } from "./show.js";
+import { Supply } from "./supply.js";
 import { VideoSource } from "../source.js";
 
 /** How far past the playhead the video is filled, and how much is kept behind it. */
 const AHEAD_S = 15;
 const BEHIND_S = 30;
-/** How many chunks are asked for at once. */
-const AT_ONCE = 4;
+/** The list of the next block is asked for this many chunks before it. */
+const LISTED_AHEAD = 30;
 const RETRY_MS = 2000;
 const LOOK_EVERY_MS = 250;
 /** The video is told of its end when it has only this much left. */
 const NEAR_END_S = 1;
 /** A moment that the list does not reach is waited for this long, since the archive is some seconds behind the show. */
 const AWAITED_MS = 8000;
+/** A better list that moves a chunk by less than this leaves the video as it is. */
+const MOVED_S = 0.5;
 /** A video rounds the position that it is given. */
 const SAME_TIME_S = 0.01;
 
@@ -41,7 +46,7 @@ const chunkAt = (show, atMs) => show?.chunks.findLast(({ timeMs }) => timeMs <= 
 const positionAt = (show, atMs) => chunkAt(show, atMs)?.positionS ?? 0;
 
 /** Whether a show ends before a time. @param {import("./show.js").Show} show @param {number} atMs */
-const endsBefore = ({ chunks }, atMs) => !(atMs < (chunks.at(-1)?.timeMs ?? NaN) + 1000);
+const endsBefore = ({ chunks }, atMs) => !(atMs < (chunks.at(-1)?.timeMs ?? NaN) + 1000 || chunks.at(-1)?.block === blockAt(atMs));
 
 export class Replay extends Screen {
   #node;
@@ -68,8 +73,15 @@ export class Replay extends Screen {
   #newestS = 0;
   /** From the node's timeline to the video's; NaN until the first segment after a jump. */
   #offsetS = NaN;
-  /** @type {Map<string, ReturnType<Keepers["ask"]>>} by chunk name */
-  #asked = new Map();
+  #supply;
+  #peers;
+  #outline = new Outline();
+  /** The blocks whose lists are being asked for. @type {Set<number>} */
+  #listing = new Set();
+  /** The index of the chunk at which the decoder last started. */
+  #first = 0;
+  /** Where the picture or its reason changes, in what the video has been given since the last jump. @type {({fromS: number} & import("./supply.js").Choice)[]} */
+  #pictures = [];
   /** The chunks that were left out, by name. @type {Set<string>} */
   #skipped = new Set();
   #unanswered = false;
@@ -81,8 +93,8 @@ export class Replay extends Screen {
   #passedEndS = NaN;
   /** Whether the video stopped at the end of the list, and has not been moved since. */
   #awaitsMore = false;
-  /** Ends the pause between two looks. */
-  #wake = () => {};
+  /** Ends the pause between two looks. @type {() => unknown} */
+  #wake = () => undefined;
 
   /**
    * @param {HTMLVideoElement} video
@@ -100,6 +112,8 @@ export class Replay extends Screen {
       if (message.kind === "segment") this.#add(message);
     });
     this.#keepers = Keepers.of(broadcast, this.#node);
+    this.#supply = new Supply(this.#keepers);
+    this.#peers = new ReplayPeers(broadcast);
     video.addEventListener("seeking", () => {
       const { buffered, currentTime } = video;
       const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);
@@ -107,6 +121,7 @@ export class Replay extends Screen {
       if (!held || this.#jumpToS !== undefined || Number.isNaN(this.#offsetS)) this.#jumpToS = currentTime;
       if (Math.abs(currentTime - this.#movedToS) > SAME_TIME_S) [this.#wanted, this.#fellShort] = [undefined, false];
       this.#noteEnd(false);
+      this.#wake();
     });
     video.addEventListener("ended", () => this.#noteEnd(true));
     addEventListener("hashchange", () => this.#goToMarker());
@@ -118,17 +133,18 @@ export class Replay extends Screen {
       const { wasLive = true } = chunkAt(this.#show, this.sourceTimeMs) ?? {};
       showClock(this.sourceTimeMs, wasLive);
     }, LOOK_EVERY_MS);
-    survey(this.#keepers, this.#node, (show) => {
-      if (!this.#show?.chunks.length) this.#unanswered = !show;
-      this.#better = show ?? this.#better;
-      this.#wake();
-    }, () => this.#next === this.#show?.chunks.length, () => !!this.#wanted);
+    const part = () => ({ outline: this.#outline, block: blockAt(this.#wanted?.atMs ?? this.#show?.chunks[this.#next - 1]?.timeMs ?? (askedTimeMs() || 0)) });
+    survey(this.#keepers, this.#node, (show) => this.#take(show), () => this.#next === this.#show?.chunks.length, () => !!this.#wanted, part);
     followHeadings(this.#keepers, this.#node, live);
     this.#run();
   }
 
   get playheadMs() {
     return this.#source?.timeAt(this.video.currentTime) ?? NaN;
+  }
+
+  get variant() {
+    return this.#show?.chunks.length ? this.#supply.showing(this.#pictures.findLast(({ fromS }) => fromS <= this.video.currentTime) ?? this.#pictures[0]) : undefined;
   }
 
   /** @returns {import("../states.js").Words} */
@@ -154,18 +170,43 @@ export class Replay extends Screen {
       const chunks = this.#show?.chunks ?? [];
       if (this.failed) this.#passFailure(chunks);
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
-      if (this.#next === chunks.length) this.#endWhenNeeded();
-      if (this.#next < chunks.length && this.#newestS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
+      const settled = this.#jumpToS === undefined;
+      if (settled) this.#list(chunks.slice(this.#next, this.#next + LISTED_AHEAD).find(({ block }) => block)?.block);
+      if (settled && this.#next === chunks.length) this.#endWhenNeeded();
+      if (settled && chunks[this.#next]?.name && this.#newestS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
       else await new Promise((look) => setTimeout((this.#wake = () => look(undefined)), LOOK_EVERY_MS));
     }
   }
 
-  /** The picture goes on if the new show begins as the old one has so far. Otherwise it starts again at the same moment. @param {import("./show.js").Show} show */
+  /** @param {import("./show.js").Show | undefined} show */
+  #take(show) {
+    if (!this.#show?.chunks.length) this.#unanswered = !show;
+    this.#better = show ?? this.#better;
+    this.#wake();
+  }
+
+  /** Asks for the list of a block. @param {number | undefined} block */
+  async #list(block) {
+    if (!block || this.#listing.has(block)) return;
+    this.#listing.add(block);
+    const show = await askKeepers(this.#keepers, this.#node, (better) => this.#take(better), { outline: this.#outline, block, patienceMs: 0 });
+    this.#unanswered ||= !show;
+    await pause(RETRY_MS);
+    this.#listing.delete(block);
+  }
+
+  /** The picture goes on if the new show has what the decoder has had, in the same place. Otherwise it starts again at the same moment. @param {import("./show.js").Show} show */
   #adopt(show) {
-    const played = this.#show?.chunks.slice(0, this.#next) ?? [];
-    if (!this.#source || played.some(({ name }, i) => show.chunks[i]?.name !== name)) {
+    const played = this.#show?.chunks.slice(this.#first, Math.max(this.#next, this.#first + 1)) ?? [];
+    const first = show.chunks.findIndex(({ name, positionS }) => name === played[0]?.name && Math.abs(positionS - played[0].positionS) < MOVED_S);
+    if (this.#source && first >= 0 && played.every(({ name }, i) => show.chunks[first + i]?.name === name)) {
+      [this.#first, this.#next] = [first, first + this.#next - this.#first];
+    } else if (!this.#source || this.#jumpToS === undefined) {
       const atMs = this.#source ? this.playheadMs : askedTimeMs();
-      this.#jumpToS = positionAt(show, atMs);
+      this.#jumpToS = this.#source && !atMs ? this.video.currentTime : positionAt(show, atMs);
+      // If seconds before that moment have left the show, the video's position now belongs to a later one.
+      const following = show.chunks[show.chunks.findLastIndex(({ timeMs }) => timeMs <= atMs) + 1];
+      if (this.#source && atMs && following?.positionS + MOVED_S < this.video.currentTime) this.video.currentTime = this.#movedToS = this.#jumpToS;
       if (!this.#show?.chunks.length && atMs && show.chunks.length && endsBefore(show, atMs)) this.#want(atMs);
     }
     [this.#show, this.#better] = [show, undefined];
@@ -185,10 +226,14 @@ export class Replay extends Screen {
 
   /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
   #jump(chunks, toS) {
-    this.#next = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
+    const start = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
+    if (chunks[start]?.block) return void this.#list(chunks[start].block);
+    this.#first = this.#next = start;
     [this.#jumpToS, this.#newestS, this.#offsetS, this.#endS, this.#passedEndS] = [undefined, 0, NaN, NaN, NaN];
     this.#stoodAtS = this.video.currentTime;
-    this.#asked.clear();
+    this.#supply.restart();
+    this.#peers.restart();
+    this.#pictures = [];
     this.#source?.clear();
     this.#node.send({ kind: "restart" });
   }
@@ -196,25 +241,32 @@ export class Replay extends Screen {
   /** @param {import("./show.js").Show["chunks"]} chunks */
   async #playNext(chunks) {
     const { name } = chunks[this.#next];
-    for (const later of chunks.slice(this.#next, this.#next + AT_ONCE)) {
-      if (!this.#asked.has(later.name)) this.#asked.set(later.name, this.#keepers.ask(later.name));
-    }
-    const answer = await this.#asked.get(name) ?? "unanswered";
-    this.#asked.delete(name);
-    if (this.#jumpToS !== undefined) return;
-    if ((this.#unanswered = answer === "unanswered")) {
-      this.#asked.clear();
-      return pause(RETRY_MS);
-    }
+    const inHandS = Math.max(0, this.#newestS - this.video.currentTime);
+    const fromKeepers = () => this.#supply.get(chunks, this.#next, inHandS);
+    const asked = this.#supply.needsFull(name) ? fromKeepers() : this.#peers.get(chunks, this.#next, inHandS * 1000, fromKeepers);
+    const answer = await Promise.race([asked, this.#untilJump()]);
+    if (!answer || this.#jumpToS !== undefined) return;
+    if (answer === "again") return void (this.#jumpToS = this.video.currentTime);
+    if ((this.#unanswered = answer === "unanswered" || answer === "busy")) return pause(RETRY_MS);
     if (typeof answer === "string") {
       this.#skipped.add(name);
       this.#warn();
-    } else if (!(await this.#node.ask({ kind: "archived", name, bytes: answer.body })).genuine) {
-      return this.#keepers.shun(answer.from);
-    } else if (this.#skipped.delete(name)) {
-      this.#warn();
+    } else if ("signed" in answer) {
+      this.#supply.restart(); // what it has asked for ahead is not needed
+      await this.#node.ask({ kind: "verified", seq: answer.seq, picture: answer.picture, timeMs: answer.timeMs, bytes: answer.bytes });
+    } else if (!(await this.#node.ask({ kind: "archived", name: answer.request, bytes: answer.body })).genuine) {
+      return this.#keepers.shun(answer.from, answer.request);
     }
+    const choice = typeof answer === "string" ? undefined : "signed" in answer ? choiceAmongPeers(answer) : answer, last = this.#pictures.at(-1);
+    if (choice && this.#skipped.delete(name)) this.#warn();
+    this.#supply.played(choice);
+    if (choice && (last?.picture !== choice.picture || last.why !== choice.why)) this.#pictures.push({ fromS: chunks[this.#next].positionS, picture: choice.picture, why: choice.why });
     this.#next++;
+  }
+
+  /** A seek does not wait for a second that is no longer wanted. @returns {Promise<undefined>} */
+  #untilJump() {
+    return new Promise((jumped) => (this.#wake = () => this.#jumpToS !== undefined && jumped(undefined)));
   }
 
   /** @param {Segment} segment */
@@ -270,6 +322,8 @@ export class Replay extends Screen {
   #goToWanted() {
     const [show, wanted] = [this.#show, this.#wanted];
     if (!show || !wanted || endsBefore(show, wanted.atMs) && performance.now() < wanted.untilMs) return;
+    const unlisted = chunkAt(show, wanted.atMs)?.block;
+    if (unlisted) return void this.#list(unlisted);
     [this.#wanted, this.#fellShort] = [undefined, show.chunks.length > 0 && endsBefore(show, wanted.atMs)];
     this.#warn();
     const toS = positionAt(show, wanted.atMs);

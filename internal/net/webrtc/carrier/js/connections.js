@@ -332,7 +332,7 @@ class Shared {
 /**
  * Makes the connections that the node in a Worker asks for. The Worker gives the returned port to openLinks.
  * @param {Worker} worker
- * @param {{relay: boolean}} options relay is false on a phone
+ * @param {{relay: boolean}} options relay is false on a phone, which is spared the paced tracks
  * @returns {{port: MessagePort, hangUp: () => void}}
  */
 export function serveConnections(worker, {relay}) {
