@@ -54,3 +54,18 @@ func TestRestingKeepersAreCalledAfterATakeover(t *testing.T) {
 	s.fetch(s.ctx, s.archiveLink(), newest, newest...)
 	s.judge(s.judgeNumbers)
 }
+
+// Gossip takes 36 s to show that a keeper has gone, and the origin's own calls take 2 s.
+func TestRestingKeepersAreCalledSoonAfterTwoOthersDie(t *testing.T) {
+	s, _ := newSmallShow(t, 3)
+	resting := s.crowd(2, "keep", "--keep", "2GB", "--max-upload", "1900kbps")
+	s.waitForState("resting", resting...)
+	eventually(t, "the origin to count all keepers", func() bool { return s.hostsWithRoom(s.origin) == 5 })
+
+	s.stop(s.keepers[0], syscall.SIGKILL)
+	s.stop(s.keepers[1], syscall.SIGKILL)
+	rests := func(p *peer) bool { return s.stateOf(p) == "resting" }
+	if !within(recoveryLimit, func() bool { return !slices.ContainsFunc(resting, rests) }) {
+		t.Errorf("a keeper that is needed still rests after %v", recoveryLimit)
+	}
+}

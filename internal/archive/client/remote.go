@@ -217,7 +217,17 @@ func (r *Remote) learn(reply rpc.LocateReply) {
 
 // race asks the first few contacts at once. It asks one more for each failure, and for each hedgeAfter
 // without an answer. It returns once it has enough answers, or half of hedgeAfter after the first.
-func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, failure error) {
+// A race that fails while this process is paused shows nothing about the peers, and is run again.
+func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
+	for {
+		if replies, paused, err := raceOnce(ctx, r, contacts, first, enough, ask); err == nil || !paused || ctx.Err() != nil {
+			return replies, err
+		}
+	}
+}
+
+// raceOnce also reports whether it ever woke more than hedgeAfter late.
+func raceOnce[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, paused bool, failure error) {
 	type result struct {
 		from  rpc.Contact
 		reply Reply
@@ -242,7 +252,8 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 	var answered []rpc.Contact
 	failure = ErrNobody
 	for launch(first); asking > 0 && len(replies) < enough; {
-		if got, ok := task.RecvBy(context.WithoutCancel(ctx), results, silence); ok {
+		got, ok := task.RecvBy(context.WithoutCancel(ctx), results, silence)
+		if paused = paused || task.Since(ctx, silence) > hedgeAfter; ok {
 			asking--
 			if got.err != nil {
 				if !errors.Is(failure, rpc.ErrBusy) && !otherVersion(failure) {
@@ -265,9 +276,9 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 		r.rank(c, true)
 	}
 	if len(replies) == 0 {
-		return nil, failure
+		return nil, paused, failure
 	}
-	return replies, nil
+	return replies, paused, nil
 }
 
 // askKeepers puts a question to the keepers, and to the origin only if none of them answers. It tries

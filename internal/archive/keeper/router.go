@@ -1,10 +1,13 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -22,7 +25,7 @@ const busyTicks = 3
 type routerVerdict struct {
 	filtered bool
 	guessed  bool // no peer could tell, so it is soon tried again
-	callers  int  // how many there were, if it is a guess
+	callers  int  // how many there were, if it is a guess and any of them answered
 }
 
 // judgeRouter finds out whether the router in front of an address that has passed the test of reach may still keep strangers out.
@@ -33,22 +36,64 @@ func (k *Keeper) judgeRouter(ctx context.Context, own netip.AddrPort, by rpc.Con
 		return routerVerdict{} // there is no router, or its kind makes no difference
 	}
 	callers := k.callersFromOutside(own.Addr(), by)
-	for i, caller := range callers {
-		filters, err := k.tryRouter(ctx, own, caller, slices.Delete(slices.Clone(callers), i, i+1))
-		switch {
-		case errors.Is(err, errNoSecondCaller): // a record that lacks the mark may be an earlier release's, which made no test
-			return routerVerdict{filtered: k.self.routerPassedAt != own, guessed: true, callers: len(callers)}
-		case err != nil:
+	filters, err := firstVerdict(ctx, k.hedgeDelay(), callers, func(ctx context.Context, caller rpc.Contact, answered func()) (bool, error) {
+		filters, err := k.tryRouter(ctx, own, caller, slices.DeleteFunc(slices.Clone(callers), func(c rpc.Contact) bool { return c == caller }), answered)
+		if err != nil && ctx.Err() == nil {
 			k.Log.Debug("the router could not be tried", "peer", caller.Key, "err", err)
-		case filters:
-			k.self.routerPassedAt = netip.AddrPort{}
-			return routerVerdict{filtered: true}
-		default:
-			k.self.routerPassedAt = own
-			return routerVerdict{}
 		}
+		return filters, err
+	})
+	switch {
+	case errors.Is(err, errNoSecondCaller): // a record that lacks the mark may be an earlier release's, which made no test
+		return routerVerdict{filtered: k.self.routerPassedAt != own, guessed: true, callers: len(callers)}
+	case errors.Is(err, rpc.ErrUnreachable): // none of them counts, so it asks again at once
+		return routerVerdict{filtered: k.lastFiltered(own), guessed: true}
+	case err != nil:
+		return routerVerdict{filtered: k.lastFiltered(own), guessed: true, callers: len(callers)}
+	case filters:
+		k.self.routerPassedAt = netip.AddrPort{}
+		return routerVerdict{filtered: true}
 	}
-	return routerVerdict{filtered: k.lastFiltered(own), guessed: true, callers: len(callers)}
+	k.self.routerPassedAt = own
+	return routerVerdict{}
+}
+
+// firstVerdict tries the router with whichever caller answers. A try takes seconds behind a router that filters, so
+// the next caller is held back while one that has called answered is at work. The error is ErrUnreachable if all were silent.
+func firstVerdict(ctx context.Context, delay time.Duration, callers []rpc.Contact,
+	try func(ctx context.Context, caller rpc.Contact, answered func()) (filters bool, err error)) (filters bool, err error) {
+	var mu sync.Mutex
+	var atWork int
+	var decided bool
+	held := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return atWork > 0
+	}
+	err = rpc.ErrUnreachable
+	task.Hedge(ctx, delay, callers, func(ctx context.Context, caller rpc.Contact) bool {
+		for held() && task.Sleep(ctx, delay) {
+		}
+		if ctx.Err() != nil {
+			return false
+		}
+		working := 0
+		found, failure := try(ctx, caller, func() {
+			mu.Lock()
+			defer mu.Unlock()
+			atWork, working = atWork+1, 1
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		if !decided && !errors.Is(failure, rpc.ErrUnreachable) {
+			filters, err, decided = found, failure, failure == nil || errors.Is(failure, errNoSecondCaller)
+		}
+		if !decided {
+			atWork -= working
+		}
+		return decided
+	})
+	return filters, err
 }
 
 // lastFiltered is the answer that stands until an address's router has been tried. A new address is not trusted.
@@ -91,7 +136,8 @@ var (
 )
 
 // tryRouter reports whether the router lets in a caller that a port has written to, and keeps out the others.
-func (k *Keeper) tryRouter(ctx context.Context, own netip.AddrPort, caller rpc.Contact, others []rpc.Contact) (filters bool, err error) {
+// It calls answered once the caller has shown that it is up.
+func (k *Keeper) tryRouter(ctx context.Context, own netip.AddrPort, caller rpc.Contact, others []rpc.Contact, answered func()) (filters bool, err error) {
 	used, closeUsed, err := k.listenOnSparePort(ctx)
 	if err != nil {
 		return false, err
@@ -101,24 +147,40 @@ func (k *Keeper) tryRouter(ctx context.Context, own netip.AddrPort, caller rpc.C
 	if err != nil || !back.Reached {
 		return false, err // writing to the caller opens nothing, so the keeper's own port was opened for everybody
 	}
-	noVerdict := errNoSecondCaller
-	for _, other := range others {
-		if second, err := k.calledBack(ctx, k.Endpoint, own, other, back.Observed.Port()); err == nil && second.Reached {
-			return false, nil // the router is a full cone, or there is none
-		} else if err == nil {
-			noVerdict = nil
-			break
-		}
-	}
+	answered()
 	unused, closeUnused, err := k.listenOnSparePort(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer closeUnused()
-	if unasked, err := k.calledBack(ctx, k.Endpoint, own, caller, unused.Socket.Port()); err != nil || unasked.Reached {
-		return false, err // nothing filters
+
+	// If another peer reaches the used port, the router is a full cone. If the caller reaches the unused one, nothing filters.
+	var mu sync.Mutex
+	var reached, otherKeptOut bool
+	task.Hedge(ctx, k.hedgeDelay(), append(others, caller), func(ctx context.Context, peer rpc.Contact) bool {
+		port := back.Observed.Port()
+		if peer == caller {
+			port = unused.Socket.Port()
+		}
+		reply, failure := k.calledBack(ctx, k.Endpoint, own, peer, port)
+		mu.Lock()
+		defer mu.Unlock()
+		if reached = reached || failure == nil && reply.Reached; peer == caller {
+			err = failure
+		} else if failure == nil {
+			otherKeptOut = true
+		}
+		return reached
+	})
+	switch err = cmp.Or(ctx.Err(), err); {
+	case reached:
+		return false, nil
+	case err != nil:
+		return false, err
+	case !otherKeptOut:
+		return true, errNoSecondCaller
 	}
-	return true, noVerdict
+	return true, nil
 }
 
 // calledBack has a peer call a port of this keeper, or the one that it is asked from if that is zero.

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	hurriedTicks = 0.15
 	// A new keeper offers no room until it has synced, so it waits only this long for keepers that may be dead.
 	firstSyncTicks = 0.5
+	// A visit asks the next origin as well if one has been silent for nextOriginTicks.
+	nextOriginTicks = 0.5
 )
 
 // Gossip keeps a node's roster and catalogue in sync with those of other peers.
@@ -89,7 +92,9 @@ func (g *Gossip) visitOrigin(ctx context.Context) {
 
 // VisitOrigin gossips with the origin now, at the first address that answers.
 func (g *Gossip) VisitOrigin(ctx context.Context) {
-	g.node.Network.AtOrigin(nil, func(origin rpc.Contact) error { return g.Exchange(ctx, origin) })
+	if answer, origin, err := rpc.AskOrigin(ctx, g.node.Network, g.node.Ticks(nextOriginTicks), g.ask); err == nil {
+		g.learn(ctx, origin, answer, false)
+	}
 }
 
 // Exchange syncs the roster and the catalogue with one peer.
@@ -103,6 +108,21 @@ func (g *Gossip) ReadOrigin(ctx context.Context, other rpc.Contact) error {
 }
 
 func (g *Gossip) exchange(ctx context.Context, with rpc.Contact, otherOrigin bool) error {
+	answer, err := g.ask(ctx, with)
+	if err != nil {
+		return err
+	}
+	return g.learn(ctx, with, answer, otherOrigin)
+}
+
+// answer is a peer's reply to gossip.
+type answer struct {
+	reply rpc.GossipReply
+	key   identity.Key  // the peer's
+	asked time.Duration // in node time
+}
+
+func (g *Gossip) ask(ctx context.Context, with rpc.Contact) (answer, error) {
 	asked := g.node.Now()
 	g.node.Roster.Reached(asked, g.node.Self)
 	request := rpc.GossipRequest{Digest: g.node.Roster.Digest(asked), Known: g.node.Checkpoints.Serials()}
@@ -119,8 +139,14 @@ func (g *Gossip) exchange(ctx context.Context, with rpc.Contact, otherOrigin boo
 	if errors.Is(err, rpc.ErrUpgrade) {
 		g.node.toldToUpgrade.Store(int64(asked))
 	}
-	if err != nil || key == g.node.Self && !otherOrigin {
-		return err
+	return answer{reply, key, asked}, err
+}
+
+// learn takes in an answer, and fetches the entries that it tells of.
+func (g *Gossip) learn(ctx context.Context, with rpc.Contact, a answer, otherOrigin bool) (err error) {
+	reply, key, asked := a.reply, a.key, a.asked
+	if key == g.node.Self && !otherOrigin {
+		return nil
 	}
 	now := g.node.Now()
 	if err := g.node.Roster.Learn(now, asked, reply.News); err != nil {

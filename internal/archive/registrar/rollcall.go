@@ -15,7 +15,8 @@ import (
 )
 
 // Gossip takes over half a minute to show that a keeper has gone. So that the operator's figures are
-// true within seconds, the origin also calls some keepers every second. Its answers also count as having heard a keeper oneself.
+// true within seconds, and resting keepers are summoned in time, the origin also calls some keepers every second.
+// Its answers also count as having heard a keeper oneself.
 
 const (
 	// maxCalled keepers are called each second, in turn. A call costs about 200 bytes.
@@ -167,12 +168,18 @@ func (r *Registrar) KeepersUp() int {
 	return r.rollCall.count(r.Now(), present)
 }
 
+// up returns the present keepers that are not silent.
+func (c *rollCall) up(now time.Duration, present []*placement.Keeper) []*placement.Keeper {
+	answers := c.result(now, present)
+	return placement.Only(present, func(k *placement.Keeper) bool {
+		answering, called := answers[rpc.To(k)]
+		return answering || !called
+	})
+}
+
 func (c *rollCall) count(now time.Duration, present []*placement.Keeper) (count int) {
-	answers, groups := c.result(now, present), map[netip.Addr][][]*placement.Keeper{}
-	for _, k := range present {
-		if answering, called := answers[rpc.To(k)]; called && !answering {
-			continue
-		}
+	groups := map[netip.Addr][][]*placement.Keeper{}
+	for _, k := range c.up(now, present) {
 		near := groups[k.Addr.Addr()]
 		if i := slices.IndexFunc(near, func(rivals []*placement.Keeper) bool { return placement.Rival(k, rivals[0]) }); i >= 0 {
 			near[i] = append(near[i], k)

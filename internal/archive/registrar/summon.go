@@ -43,7 +43,7 @@ func (s *stream) summon(ctx context.Context) {
 			continue
 		}
 		present, _ := s.View(nil)
-		present = placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != s.Machine })
+		present = placement.Only(s.rollCall.up(s.Now(), present), func(k *placement.Keeper) bool { return k.Machine != s.Machine })
 		keepers, urgent := book.next(s.Now(), s.Tick, present, s.RoomShort != nil && s.RoomShort())
 		willing, calls := make([]bool, len(keepers)), task.NewGroup(ctx)
 		for i, k := range keepers {

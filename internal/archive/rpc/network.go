@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,29 @@ func (n *Network) AtOrigin(none error, call func(Contact) error) (err error) {
 	}
 	n.acting.Store(nil)
 	return err
+}
+
+// AskOrigin is AtOrigin for a question that may be put twice. It asks the next address as well after each delay, so that a dead origin
+// costs no more than that. It returns the first answer or refusal, and where that came from.
+func AskOrigin[Reply any](ctx context.Context, n *Network, delay time.Duration, ask func(context.Context, Contact) (Reply, error)) (reply Reply, from Contact, err error) {
+	var mu sync.Mutex
+	err = ErrUnreachable
+	task.Hedge(ctx, delay, n.Origins(), func(ctx context.Context, origin Contact) bool {
+		answer, failure := ask(ctx, origin)
+		mu.Lock()
+		defer mu.Unlock()
+		if from.Addr.IsValid() || failure != nil && (ctx.Err() != nil || errors.Is(failure, ErrUnreachable)) {
+			return false
+		}
+		reply, from, err = answer, origin, failure
+		return true
+	})
+	if from.Addr.IsValid() {
+		n.FoundOrigin(from)
+	} else if !errors.Is(ctx.Err(), context.Canceled) {
+		n.acting.Store(nil)
+	}
+	return reply, from, err
 }
 
 // FoundOrigin notes where an origin has answered.

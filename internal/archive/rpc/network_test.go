@@ -1,11 +1,15 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/lab/knownbug"
 )
@@ -87,4 +91,27 @@ func TestNoKeeperCanSteerAFetcherIntoItsOwnIPv6Network(t *testing.T) {
 		seen = fmt.Errorf("on any keeper's word it may dial %v", printer)
 	}
 	knownbug.Open(t, "A keeper can have those who use the archive send a few handshakes to any public IPv6 address, also one on their own network.", seen)
+}
+
+func TestADeadOriginDelaysAQuestionToTheOtherOnlyALittle(t *testing.T) {
+	n := NewNetwork(invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "127.0.0.1", Port: 1}, {Host: "127.0.0.1", Port: 2}}})
+	n.Resolve(t.Context(), QUIC{})
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			alive uint16
+			took  time.Duration
+		}{{2, time.Second}, {2, 0}, {1, time.Second}, {0, HandshakeTimeout + time.Second}} {
+			began := time.Now()
+			port, from, err := AskOrigin(t.Context(), n, time.Second, func(ctx context.Context, origin Contact) (uint16, error) {
+				if origin.Addr.Port() == c.alive {
+					return c.alive, nil
+				}
+				task.Sleep(ctx, HandshakeTimeout)
+				return 0, cmp.Or(ctx.Err(), ErrUnreachable)
+			})
+			if found := c.alive != 0; port != c.alive || from.Addr.Port() != c.alive || (err == nil) != found || n.KnowsOrigin() != found || time.Since(began) != c.took {
+				t.Errorf("with port %d alive, %v answered after %v: %v", c.alive, from.Addr, time.Since(began), err)
+			}
+		}
+	})
 }
