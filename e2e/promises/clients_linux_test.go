@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -136,10 +135,11 @@ func (w *world) addFolder(ctx context.Context, telescope, dir string, args ...st
 // runStation adds small batches of files, one after another, until ctx ends.
 func (w *world) runStation(ctx context.Context, telescope string) {
 	w.authorise(telescope)
+	random := drawsFor("station " + telescope)
 	w.workers.Go(func() {
 		for batch := 0; ctx.Err() == nil; batch++ {
 			pause := time.After(time.Second)
-			err := w.addBatch(ctx, telescope, fmt.Sprint("batch", batch), 100+rand.N(50_000), 1_100_000+rand.N(500_000))
+			err := w.addBatch(ctx, telescope, fmt.Sprint("batch", batch), 100+random.IntN(50_000), 1_100_000+random.IntN(500_000))
 			if err != nil && ctx.Err() == nil {
 				w.t.Logf("at %.1f s, add gave up: %v", w.now().Seconds(), err)
 			}
@@ -162,12 +162,12 @@ func (w *world) archived() (items []string) {
 
 // runFetcher keeps fetching the newest item and a few others, until ctx ends.
 func (w *world) runFetcher(ctx context.Context) {
-	link := w.archiveLink()
+	link, random := w.archiveLink(), drawsFor("fetcher")
 	w.workers.Go(func() {
 		for ctx.Err() == nil {
 			pause := time.After(time.Second)
 			if all := w.archived(); len(all) > 0 {
-				items := []string{all[len(all)-1], all[rand.N(len(all))], all[rand.N(len(all))]}
+				items := []string{all[len(all)-1], all[random.IntN(len(all))], all[random.IntN(len(all))]}
 				w.fetch(ctx, link, items, items...)
 			}
 			<-pause

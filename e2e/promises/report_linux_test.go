@@ -48,6 +48,22 @@ func (w *world) judge(more func(*verdict)) {
 	})
 }
 
+// lastLines of each peer's log are shown when a test fails.
+const lastLines = 6
+
+// explainFailure shows the seed, and what each peer logged last.
+func (w *world) explainFailure() {
+	if !w.t.Failed() {
+		return
+	}
+	w.t.Logf("seed %d; the world began at %v", *seed, w.began.Format(time.TimeOnly))
+	for _, p := range w.all {
+		log, _ := os.ReadFile(p.data + ".log")
+		lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+		w.t.Logf("the log of %s ends with:\n%s", p.name, strings.Join(lines[max(0, len(lines)-lastLines):], "\n"))
+	}
+}
+
 func (w *world) saveLogs() {
 	if *keepLogs == "" {
 		return

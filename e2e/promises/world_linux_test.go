@@ -57,10 +57,14 @@ type peer struct {
 
 var worlds atomic.Int32
 
+// drawsFor returns a generator that depends only on the seed and a name.
+func drawsFor(name string) *rand.Rand {
+	return rand.New(rand.NewPCG(*seed, uint64(sha256.Sum256([]byte(name))[0])))
+}
+
 func newWorld(t *testing.T, originArgs ...string) *world {
 	t.Parallel()
-	name := sha256.Sum256([]byte(t.Name()))
-	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), temp: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
+	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), temp: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: drawsFor(t.Name())}
 	w.record = record{sent: map[string]sent{}, fullOf: map[string]string{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, withdrawn: map[string]span{}, end: forever}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.ctx, w.clients = ctx, w.host(250)
@@ -71,6 +75,7 @@ func newWorld(t *testing.T, originArgs ...string) *world {
 		}
 		w.workers.Wait()
 		w.saveLogs()
+		w.explainFailure()
 	})
 	w.workers.Go(w.watchForStalls)
 	w.start(w.add("origin", "", append([]string{"--rtmp", "off"}, originArgs...)...))
