@@ -21,6 +21,8 @@ const (
 	blamedAt = 0.55
 	// Children are shed only once they have starved for patience. A page that was busy for a moment makes that up by itself.
 	patience = 2 * time.Second
+	// Children that are behind starve unless they get catchUp times their due. At that pace, they make up 3 s in 20.
+	catchUp = 1.15
 	// memory is about the time over which the load is averaged.
 	memory = 1500 * time.Millisecond
 	// After an overload the limit rises by one copy in each recovery, since a device that is throttled in bursts looks fast until it is overloaded again.
@@ -67,11 +69,11 @@ func (m *Meter) Worked(w Work) int {
 
 	m.shortfall = max(0, m.shortfall-w.Span.Seconds()/recovery.Seconds())
 	m.starved, m.got = m.starved+span, m.got+sent*span.Seconds()
-	if !w.Behind || max(sent, m.copies) >= w.Booked { // children that get their due are only catching up
+	if !w.Behind || max(sent, m.copies) >= w.Booked*catchUp {
 		m.starved, m.got = 0, 0
 	}
-	if m.starved >= patience && m.busy > blamedAt { // it keeps as many as it has been getting out
-		m.shortfall = max(m.shortfall, tuning.BrowserSlots-math.Floor(m.got/m.starved.Seconds()))
+	if m.starved >= patience && m.busy > blamedAt { // it keeps as many as can catch up on what it has been getting out
+		m.shortfall = max(m.shortfall, tuning.BrowserSlots-math.Floor(m.got/m.starved.Seconds()/catchUp))
 	}
 	// Children that keep up are kept, however busy the page is.
 	fitting := math.Floor((watching+m.copies)*fullAt/max(m.busy, 1e-3) - watching)

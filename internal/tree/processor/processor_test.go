@@ -1,13 +1,11 @@
 package processor
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/tuning"
-	"umbra/lab/knownbug"
 )
 
 const (
@@ -113,14 +111,17 @@ func TestAPageThatIsJustTooSlowForItsChildrenShedsOne(t *testing.T) {
 	}
 }
 
-func TestAPageWithNoTimeToLetItsChildCatchUpShedsIt(t *testing.T) {
-	var m Meter
-	w := Work{Busy: span * 9 / 10, Span: span, Relayed: tuning.Feed(stream, tuning.Default.FullCost).Times(1.01).Bytes(span), Stream: stream, Booked: 1, Behind: true}
-	seen := errors.New("it has kept the child for a minute")
-	for range time.Minute / span {
-		if m.Worked(w) == 0 {
-			seen = nil
+func TestAPageWithNoTimeToLetItsChildrenCatchUpShedsOne(t *testing.T) {
+	for children := 1; children <= 4; children++ {
+		var m Meter
+		sent := tuning.Feed(stream, tuning.Default.FullCost).Times(1.01 * float64(children))
+		w := Work{Busy: span * 9 / 10, Span: span, Relayed: sent.Bytes(span), Stream: stream, Booked: float64(children), Behind: true}
+		most := children
+		for range 2 * patience / span {
+			most = m.Worked(w)
+		}
+		if most != children-1 {
+			t.Errorf("it can only just feed %d children that are behind, and keeps %d", children, most)
 		}
 	}
-	knownbug.Open(t, "A page whose processor is full keeps a late child that it can only just feed, so that child stays seconds behind.", seen)
 }
