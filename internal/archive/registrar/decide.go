@@ -109,8 +109,8 @@ func (r *Registrar) makeSure(ctx context.Context, s spread) error {
 	return fmt.Errorf("%w: these keepers have not confirmed it: %s. %s", ErrUnsure, hostNames(untold), risk)
 }
 
-// callEnough calls the keepers other than those that are done, until toldEnough holds or cannot. It returns those that are left.
-func (r *Registrar) callEnough(ctx context.Context, done []*placement.Keeper, call func(context.Context, *placement.Keeper) bool) (left []*placement.Keeper, enough bool) {
+// callEnough calls the keepers other than those that are done, until toldEnough holds or cannot. If it cannot, silent are the keepers in the way.
+func (r *Registrar) callEnough(ctx context.Context, done []*placement.Keeper, call func(context.Context, *placement.Keeper) bool) (silent []*placement.Keeper, enough bool) {
 	now, rest := r.Now(), otherThan(r.lastHeard(), done)
 	for _, k := range rest { // gossip that comes late makes a dead keeper seem to have stayed longer
 		k.Silence = max(k.Silence, r.Roster.OwnSilence(now, k.Key))
@@ -123,6 +123,20 @@ func (r *Registrar) callEnough(ctx context.Context, done []*placement.Keeper, ca
 	if sure(nil) {
 		return rest, true
 	}
-	told := r.callUntil(ctx, rest, call, func(told, failed []*placement.Keeper) bool { return sure(told) || areQuorum(failed) })
+	return r.callUntilSure(ctx, rest, call, sure)
+}
+
+// callUntilSure gives up once three hosts have failed.
+func (r *Registrar) callUntilSure(ctx context.Context, rest []*placement.Keeper, call func(context.Context, *placement.Keeper) bool,
+	sure func(told []*placement.Keeper) bool) (silent []*placement.Keeper, enough bool) {
+	told := r.callUntil(ctx, rest, call, func(told, failed []*placement.Keeper) bool {
+		if silent == nil && areQuorum(failed) {
+			silent = slices.Clone(failed) // the other calls are now cut short or never made, which says nothing of their keepers
+		}
+		return sure(told) || silent != nil
+	})
+	if !sure(told) && silent != nil {
+		return silent, false
+	}
 	return otherThan(rest, told), sure(told)
 }
