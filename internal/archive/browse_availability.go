@@ -22,7 +22,7 @@ type availability struct {
 }
 
 type answer struct {
-	available bool
+	available client.Answer
 	at        time.Time
 }
 
@@ -55,25 +55,23 @@ func (a *availability) check(ctx context.Context, archive httpSource, items []ca
 	return result
 }
 
-// of returns whether each item can be fetched, from any entry that has it, or nil where that is not known.
-func (a *availability) of(ctx context.Context, archive httpSource, items []catalogue.Item) []*bool {
+// of returns whether each item can be fetched, from any entry that has it.
+func (a *availability) of(ctx context.Context, archive httpSource, items []catalogue.Item) []client.Answer {
 	checked := client.Availability{}
 	best := archive.Fetcher.BestOfRepeats(ctx, items, 1, func(items []catalogue.Item) (scores []int) {
 		maps.Copy(checked, a.check(ctx, archive, items))
 		for _, it := range items {
 			score := 0
-			if available, known := checked.Of(it); available || !known {
+			if checked.Of(it) != client.No {
 				score = 1
 			}
 			scores = append(scores, score)
 		}
 		return scores
 	})
-	answers := make([]*bool, len(items))
+	answers := make([]client.Answer, len(items))
 	for i, it := range best {
-		if available, known := checked.Of(it); known {
-			answers[i] = &available
-		}
+		answers[i] = checked.Of(it)
 	}
 	return answers
 }
@@ -81,7 +79,7 @@ func (a *availability) of(ctx context.Context, archive httpSource, items []catal
 // withoutUnavailable returns the items that can be fetched, and those of which that is not known.
 func (a *availability) withoutUnavailable(ctx context.Context, archive httpSource, items []catalogue.Item) (kept []catalogue.Item) {
 	for i, available := range a.of(ctx, archive, items) {
-		if available == nil || *available {
+		if available != client.No {
 			kept = append(kept, items[i])
 		}
 	}

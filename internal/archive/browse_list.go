@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,7 +28,22 @@ const (
 type listing struct {
 	filter catalogue.Filter
 	recent[coveredList]
-	extra atomic.Int64 // life, for the last search's slowness
+	extra atomic.Int64 // life, for the time that a list of this length takes
+	pace  searchPace
+}
+
+// slowestPace is what one chunk's entry takes on a line of 0.3 Mbps.
+const slowestPace = 10 * time.Millisecond
+
+// searchPace is the least time for each item that a search has taken, or zero. One search notes it at a time.
+type searchPace time.Duration
+
+// note returns how much of a search's time the length of its list explains. The rest was spent waiting for a peer or a line that was down.
+func (p *searchPace) note(items int, took time.Duration) time.Duration {
+	if items > 0 {
+		*p = min(cmp.Or(*p, searchPace(slowestPace)), searchPace(max(1, took/time.Duration(items))))
+	}
+	return time.Duration(items) * time.Duration(*p)
 }
 
 type coveredList struct {
@@ -38,7 +54,7 @@ type coveredList struct {
 	doubts   client.Doubts
 }
 
-// get keeps a list that was slow to fetch for longer, since a replay needs it several times before it plays.
+// get keeps a list that is slow to fetch for longer, since a replay needs it several times before it plays.
 // Unlike a view, it is used only for the show, which just grows, and its report says as of when it is complete.
 func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) (coveredList, catalogue.CoverageReport, error) {
 	asked := time.Now()
@@ -46,7 +62,7 @@ func (l *listing) get(ctx context.Context, archive httpSource, life time.Duratio
 	list, err := l.recent.get(life+time.Duration(l.extra.Load()), func() (coveredList, error) {
 		started := time.Now()
 		found, err := client.Select(ctx, archive.Fetcher.Index, l.filter, nil)
-		extra := time.Since(started)
+		extra := l.pace.note(len(found.Items), time.Since(started))
 		if err == nil {
 			extra *= 5 // one that may be short is asked for again sooner
 		}
@@ -191,7 +207,7 @@ func (s *browser) items(w http.ResponseWriter, r *http.Request, archive httpSour
 	if err != nil {
 		return err
 	}
-	available := make([]*bool, len(page))
+	available := make([]client.Answer, len(page))
 	if query.Get("check") == "1" {
 		available = s.availability.of(r.Context(), archive, page)
 	}
@@ -201,7 +217,10 @@ func (s *browser) items(w http.ResponseWriter, r *http.Request, archive httpSour
 		if it.Standing == catalogue.Older || it.Standing == catalogue.Unordered {
 			name = olderName(it)
 		}
-		row := itemRow{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: name}).EscapedPath()), Tick: tickOf(it), Available: available[i]}
+		row := itemRow{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: name}).EscapedPath()), Tick: tickOf(it)}
+		if available[i] != client.Unknown {
+			row.Available = new(available[i] == client.Yes)
+		}
 		reply.Items = append(reply.Items, row)
 	}
 	writeJSON(w, reply)

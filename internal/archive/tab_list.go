@@ -107,8 +107,7 @@ func (r *screening) listOf(ctx context.Context, s *ownShow, chunks []catalogue.I
 	rows := make([]archived.Row, len(chunks))
 	inDoubt, reopening := numbersOf(s.doubts.Kept), numbersOf(s.doubts.Reopening)
 	for i, it := range chunks {
-		available, known := checked.Of(it)
-		rows[i] = archived.Row{At: it.Place(), Available: available || !known, Break: it.Facts.Start == catalogue.Break, MaybeOffAir: inDoubt[it.Seq], AfterEnd: reopening[it.Seq]}
+		rows[i] = archived.Row{At: it.Place(), Available: checked.Of(it) != client.No, Break: it.Facts.Start == catalogue.Break, MaybeOffAir: inDoubt[it.Seq], AfterEnd: reopening[it.Seq]}
 	}
 	list := archived.List{Informed: state.Informed, Heads: s.heads, Checkpoints: state.Checkpoints}
 	stretches, err := archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, chunks[i]) })
