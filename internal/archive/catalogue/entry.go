@@ -40,6 +40,7 @@ type Entry struct {
 	Files     []File
 	// Added is when the files were added, in Unix nanoseconds, or more: it is above that of every entry of
 	// the telescope that the origin or the station knew. It is zero for chunks, and in entries of version 1.
+	// In a record it is the number of records in its log, up to and with this one, or zero if an earlier release signed it.
 	Added int64
 	// Follows has, for other runs, the last entry that was known when this one was signed. It is empty if
 	// no earlier version of any of the names was known, and in entries of versions 1 and 2.

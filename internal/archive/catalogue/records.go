@@ -179,9 +179,12 @@ func decide[Key comparable](standing map[Key]File, key Key, f File) int64 {
 	return takenOff(f) - takenOff(old)
 }
 
+// IsWithdrawal reports whether a decision takes a version off the lists.
+func IsWithdrawal(decision File) bool { return strings.HasPrefix(decision.Name, withdrawnPrefix) }
+
 // takenOff is how many versions a decision takes off the lists.
 func takenOff(decision File) int64 {
-	if strings.HasPrefix(decision.Name, withdrawnPrefix) {
+	if IsWithdrawal(decision) {
 		return 1
 	}
 	return 0

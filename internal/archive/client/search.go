@@ -58,9 +58,10 @@ type search struct {
 
 	mu       sync.Mutex // guards what follows, and use
 	seen     map[catalogue.Position]bool
-	named    []catalogue.Item // kept only if the filter names items
-	reached  catalogue.Heads  // the furthest that anybody has searched
-	shown    catalogue.Heads  // the furthest entries that keepers have sent
+	records  map[catalogue.Position]int64 // the number in its log of each record among those
+	named    []catalogue.Item             // kept only if the filter names items
+	reached  catalogue.Heads              // the furthest that anybody has searched
+	shown    catalogue.Heads              // the furthest entries that keepers have sent
 	progress progress
 	origin   *rpc.Contact    // nil until it has been read to the end
 	current  catalogue.Heads // the origin's, if it has said that they are all there is
@@ -118,6 +119,7 @@ func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter ca
 
 // conclude ends a search that has given err so far.
 func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, error) {
+	searched := catalogue.Heads{}.Furthest(s.reached) // before confirm takes any of that back
 	if !s.settled(false) && ctx.Err() == nil && (err == nil || errors.Is(err, ErrMayBeShort)) {
 		// A file that was found by name can be fetched on one keeper's word. The coverage then says that it may have a newer version.
 		if doubt := s.confirm(ctx); !s.settled(true) {
@@ -133,6 +135,9 @@ func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, e
 	coverage.Unproven = s.onWord
 	if !coverage.Current {
 		s.giveLaterRecords()
+		if s.Memory().droppedWithdrawals().Ahead(searched.Furthest(s.reached)) && (err == nil || errors.Is(err, ErrMayBeShort)) {
+			err = ErrOutdated
+		}
 	}
 	return coverage, err
 }
@@ -141,7 +146,7 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 	matcher, err := filter.Matcher()
 	s := &search{
 		Remote: r, filter: filter, matcher: matcher, use: use, floor: r.Memory().entries(), shown: catalogue.Heads{},
-		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, progress: newProgress(), heard: map[rpc.Contact]*placement.Keeper{},
+		seen: map[catalogue.Position]bool{}, records: map[catalogue.Position]int64{}, reached: catalogue.Heads{}, progress: newProgress(), heard: map[rpc.Contact]*placement.Keeper{},
 	}
 	s.checkpoints.Merge(&r.Memory().checkpoints)
 	return s, err
@@ -388,6 +393,9 @@ func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
 	s.seen[signed.Position()] = true
 	if given || len(items) == 0 {
 		return
+	}
+	if e := items[0].Entry; e.IsRecord() {
+		s.records[signed.Position()] = e.Added
 	}
 	s.use(signed, items)
 	if s.Served != nil {

@@ -14,8 +14,8 @@ import (
 )
 
 // Two keepers that agree may both lie. So a search takes back what they have agreed on beyond the first entry of each log that it has
-// not seen, and has the origin or the signed logs confirm the rest. A log has either chunks, or files and records. So a search
-// for all files gets each of the second kind whole, and has nothing left to confirm unless something was left out.
+// not seen, and has the origin or the signed logs confirm the rest. A log has either files, or chunks and records. So a search
+// for all files gets each of the first kind whole, counts the records of the second, and has nothing left to confirm unless something was left out.
 
 const (
 	// maxFilterProofBytes of the logs are read to confirm a search with a filter. They list some 15,000 files that were added one
@@ -78,9 +78,9 @@ func (s *search) doubtAgreement(ctx context.Context) {
 
 // holes returns the first entry of each log that the search has not seen, if keepers have agreed on more.
 func (s *search) holes() catalogue.Heads {
-	holes := catalogue.Heads{}
+	holes, whole := catalogue.Heads{}, s.provenByRecords().Furthest(s.own)
 	for log, count := range s.progress.agreed {
-		at := catalogue.Position{Run: log, Index: s.own[log]}
+		at := catalogue.Position{Run: log, Index: whole[log]}
 		for s.seen[at] {
 			at.Index++
 		}

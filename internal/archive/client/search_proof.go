@@ -105,6 +105,7 @@ func (c *logCopy) drop() {
 
 // confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
 func (s *search) confirm(ctx context.Context) error {
+	s.progress.trust(s.provenByRecords())
 	s.doubtAgreement(ctx)
 	copied, timeout := &s.logs, cmp.Or(s.Timeout, searchTimeout)
 	// With no origin to ask, only the logs can confirm what is known to lie beyond the second host.
@@ -142,6 +143,21 @@ func (s *search) confirm(ctx context.Context) error {
 		return archived.ErrOneKeepersWord
 	}
 	return nil
+}
+
+// provenByRecords returns how far a search that wants no chunks has all that the show's logs hold for it. Those have only chunks
+// and records, and each record says how many there are up to it. So the chunks between them need not be read.
+func (s *search) provenByRecords() catalogue.Heads {
+	proven, counts := catalogue.Heads{}, map[uint64]int64{}
+	if s.matcher.MayPickChunks() {
+		return proven
+	}
+	for _, at := range slices.SortedFunc(maps.Keys(s.records), func(a, b catalogue.Position) int { return cmp.Compare(a.Index, b.Index) }) {
+		if counts[at.Run]++; counts[at.Run] == s.records[at] {
+			proven[at.Run] = at.Index + 1
+		}
+	}
+	return proven
 }
 
 // lacksEntriesAt reports whether a checkpoint, or an earlier list, has entries beyond the given ones.

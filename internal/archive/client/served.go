@@ -22,6 +22,7 @@ type Served struct {
 	mu         sync.Mutex
 	heads      catalogue.Heads // replaced, and never changed
 	records    []copiedEntry   // likewise
+	dropped    catalogue.Heads // likewise; a list that goes this far has each withdrawal that found no room in records
 	unfinished []Unfinished
 }
 
@@ -31,6 +32,7 @@ type ServedRecord struct {
 	Heads       catalogue.Heads              `json:"heads"`
 	Unfinished  []Unfinished                 `json:"unfinished,omitempty"`
 	Records     []catalogue.Signed           `json:"records,omitempty"`
+	Dropped     catalogue.Heads              `json:"dropped,omitempty"`
 }
 
 // Changes rises whenever Record has more to give.
@@ -42,7 +44,7 @@ func (s *Served) Record() ServedRecord {
 	for _, e := range s.knownRecords() {
 		records = append(records, e.signed)
 	}
-	return ServedRecord{s.checkpoints.Newer(nil), s.entries(), s.downloads(), records}
+	return ServedRecord{s.checkpoints.Newer(nil), s.entries(), s.downloads(), records, s.droppedWithdrawals()}
 }
 
 // Restore adds what was stored.
@@ -50,6 +52,7 @@ func (s *Served) Restore(origin identity.Key, record ServedRecord) error {
 	s.noteEntries(record.Heads)
 	s.mu.Lock()
 	s.unfinished = append(s.unfinished, record.Unfinished...)
+	s.dropped = catalogue.Heads{}.Furthest(record.Dropped).Furthest(s.dropped)
 	s.mu.Unlock()
 	_, err := s.checkpoints.Add(origin, record.Checkpoints...)
 	return errors.Join(err, s.openRecords(origin, record.Records))

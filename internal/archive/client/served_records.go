@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
@@ -12,10 +13,13 @@ import (
 )
 
 // A keeper that is out of date still lists what has since been withdrawn. So a peer keeps the operator's records
-// that it has seen, and applies them to each list that ends before them.
+// that it has seen, and applies them to each list that ends before them. It refuses a list that ends before a withdrawal for which it had no room.
 
 // maxRecordBytes of records are kept, since they must fit in a query. The first ones go first, as most keepers have those.
 const maxRecordBytes = rpc.MaxExtraBytes / 2
+
+// ErrOutdated refuses a list that could bring withdrawn files back.
+var ErrOutdated = errors.New("the keepers in reach have missed a withdrawal, so their list cannot be used: try again when the origin or another keeper is on")
 
 // onlyRecords picks no item.
 var onlyRecords = catalogue.Filter{Telescope: catalogue.Stream, NoStream: true, Records: true}
@@ -24,6 +28,12 @@ func (s *Served) knownRecords() []copiedEntry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.records
+}
+
+func (s *Served) droppedWithdrawals() catalogue.Heads {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.dropped
 }
 
 // noteRecord passes over any other kind of entry.
@@ -43,6 +53,10 @@ func (s *Served) noteRecord(signed catalogue.Signed, e *catalogue.Entry) {
 	slices.SortStableFunc(records, func(a, b copiedEntry) int { return cmp.Compare(a.Files[0].Seq, b.Files[0].Seq) })
 	for ; size > maxRecordBytes; records = records[1:] {
 		size -= len(records[0].signed)
+		if end := headsOf([]catalogue.Signed{records[0].signed}); slices.ContainsFunc(records[0].Files, catalogue.IsWithdrawal) && end.Ahead(s.dropped) {
+			s.dropped = end.Furthest(s.dropped)
+			s.changes.Add(1)
+		}
 	}
 	if slices.ContainsFunc(records, func(kept copiedEntry) bool { return kept.Entry == e }) {
 		s.records = records

@@ -19,6 +19,8 @@ type signer struct {
 	// next is where the next entry of files, and of chunks, goes. They have a
 	// log each, so that a chunk's entry never waits behind a heap of files.
 	next [2]catalogue.Position
+	// records counts those in the log of chunks, which they share. Each has its number, so a reader can tell that it has all.
+	records int64
 }
 
 // sign returns the entry for these files. It is in the origin's own catalogue, but only
@@ -49,6 +51,12 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	if next.Run == 0 || r.Catalogue.Heads()[next.Run] != next.Index {
 		*next = catalogue.Position{Run: r.checkpointer.newLog()}
 	}
+	if next == &r.next[1] && next.Index == 0 {
+		r.records = 0
+	}
+	if e.IsRecord() {
+		e.Added = r.records + 1
+	}
 	signed := catalogue.Sign(r.Key, *next, e)
 	if !e.IsRecord() {
 		r.unannounced.add(*next, e, r.Catalogue.Repeats(e))
@@ -62,7 +70,9 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	if e.IsRecord() && e.IsPermanent() { // it holds at this origin from now on
 		r.rememberEntry(*next)
 	}
-	next.Index++
+	if next.Index++; e.IsRecord() {
+		r.records++
+	}
 	return signed, nil
 }
 
