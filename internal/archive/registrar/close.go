@@ -148,6 +148,11 @@ func (r *Registrar) stopAdding(ctx context.Context, how Closing) error {
 	if err := r.awaitKeepers(ctx, errNotCompared, func() (bool, error) { return how.GiveUp || r.originsHaveCompared(), nil }); err != nil {
 		return err
 	}
+	if !how.GiveUp {
+		if err := r.awaitLooks(ctx); err != nil {
+			return err
+		}
+	}
 	// In one tick, a show archives a chunk, and a station that has just started makes itself known.
 	before := r.Catalogue.Totals().Items
 	if !task.Sleep(ctx, r.Tick) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/rpc"
@@ -35,6 +36,8 @@ type debts struct {
 	list []debt // oldest first
 	// noted has the words in other runs' checkpoints. Those runs are never forgotten, or an old word would count again.
 	noted []rpc.Debt
+
+	look atomic.Pointer[rpc.LookRequest] // see awaitLooks
 
 	saving sync.Mutex
 	saved  string // what the file says, without the serials

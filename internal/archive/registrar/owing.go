@@ -112,11 +112,11 @@ func (r *Registrar) hearOwnAdd(word rpc.Debt) error {
 }
 
 func (r *Registrar) serveDebts() {
-	rpc.ReportAdding.Handle(r.Mux, func(_ context.Context, from rpc.Contact, report rpc.AddingReport) (_ rpc.None, err error) {
+	rpc.ReportAdding.Handle(r.Mux, func(_ context.Context, from rpc.Contact, report rpc.AddingReport) (_ *rpc.LookRequest, err error) {
 		if report.Debt.Telescope, err = r.Catalogue.Admit(report.Grant, from.Key); err != nil {
-			return rpc.None{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
-		return rpc.None{}, r.hearStation(report.Debt)
+		return r.debts.look.Load(), r.hearStation(report.Debt)
 	})
 	rpc.ShareDebts.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, theirs []rpc.Debt) ([]rpc.Debt, error) {
 		r.debts.merge(r.Now(), theirs)

@@ -44,7 +44,10 @@ var ErrStandingBy = errors.New("this origin stands by for another: use that one"
 // which acts and has caught up. Otherwise the other one could call a list complete that lacks them.
 func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
 	d := r.depositor(timeout)
-	d.ReportDebt = func(_ context.Context, word rpc.Debt) error { return r.hearOwnAdd(word) }
+	d.ReportDebt = func(_ context.Context, word rpc.Debt) error {
+		d.PassOn(r.debts.look.Load())
+		return r.hearOwnAdd(word)
+	}
 	d.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 		acting := func() error { return r.checkActing(ErrStandingBy) }
 		if err := acting(); err != nil {

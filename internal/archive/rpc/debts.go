@@ -9,11 +9,18 @@ import (
 const MaxDebts = 1024
 
 var (
-	// ReportAdding tells the origin how many files a station has yet to add.
-	ReportAdding = Method[AddingReport, None]{100, smallMessage, smallMessage, 8, shortTimeout, 0}
+	// ReportAdding tells the origin how many files a station has yet to add. The reply is nil until somebody tries to close the archive.
+	ReportAdding = Method[AddingReport, *LookRequest]{100, smallMessage, smallMessage, 8, shortTimeout, 0}
 	// ShareDebts gives the other origin the debts that are not settled. The reply has its own such debts, and its word on those given.
 	ShareDebts = Method[[]Debt, []Debt]{101, MaxDebts * smallMessage, MaxDebts * smallMessage, 2, shortTimeout, 0}
 )
+
+// LookRequest asks a station to examine all of its files afresh.
+type LookRequest struct {
+	_ struct{} `cbor:",toarray"`
+	// Number is drawn for each request, and is not zero. The station gives it back as Debt.End.
+	Number unit.Instant
+}
 
 // AddingReport is the request of ReportAdding. The grant gives the debt's telescope.
 type AddingReport struct {
@@ -38,6 +45,7 @@ type Debt struct {
 	// InTouch says that the origin which passes the debt on is hearing from that run.
 	InTouch bool
 	// End is the version of the last end or reopening that was known when a sender's word was taken.
+	// In a station's word it is the number of the LookRequest which that word answers.
 	End unit.Instant
 }
 

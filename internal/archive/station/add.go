@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,9 +22,10 @@ import (
 )
 
 const (
-	rescan = 500 * time.Millisecond
-	// scanRestFactor is the pause after a scan, as a multiple of the time that the scan took.
-	scanRestFactor = 10
+	// The rest after a scan is scanRestFactor times as long as the scan took, but between rescan and longestRest.
+	// That leaves a watch time to see each file that stays for watchQuiet.
+	rescan, longestRest = 500 * time.Millisecond, 2 * time.Second
+	scanRestFactor      = 10
 	// maxRereads is how often a file may change under an unchanged size and time.
 	maxRereads = 3
 	// retryFailed is when a watcher tries a file again.
@@ -109,6 +111,10 @@ type adder struct {
 	holders   holderSets
 	untrusted atomic.Bool
 
+	folders    folders
+	readDir    func(path string) ([]fs.DirEntry, error) // sorted by name
+	revisitFor time.Duration                            // see revisitBudget
+
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
 
@@ -119,8 +125,10 @@ type adder struct {
 	registered   map[string]bool             // the names that this job has had an entry signed for
 	read         map[file]version            // the files that were found, and that this job has read
 	withSecret   map[file]bool               // those in which only the search of the whole file found one
-	searched     map[file]error              // what the search for secrets gave, for the files of the last scan
+	searched     map[file]error              // what the search for secrets gave, for the files of recent scans
 	unread       int                         // files that a watch has yet to compare with the receipt
+	unreadable   int                         // files and folders of which the last scan could learn nothing
+	doubted      map[string]bool             // see doubt
 	withdrawn    map[version]bool            // as the origin said when this job added them
 	replaced     map[file]bool               // those that the origin has refused, since they would undo a correction
 	reported     map[version]bool
@@ -132,7 +140,7 @@ type adder struct {
 	vanished     []sighting              // files that went before they were archived
 	files, bytes int64
 	stored       int64
-	scanBegan    time.Time // see noteScan
+	look         look
 	waited       time.Time
 }
 
@@ -156,6 +164,7 @@ func (j *AddJob) Check() (err error) {
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
+		readDir: os.ReadDir, revisitFor: revisitBudget, doubted: map[string]bool{},
 		searched: map[file]error{}, withSecret: map[file]bool{}, replaced: map[file]bool{}, listed: map[entryKey][]*catalogue.Entry{},
 		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
 		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
@@ -182,7 +191,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := newAdder(ctx, job, before, emit)
 	s.link, s.depositor, s.receipt, s.placed = link, depositor, writer, readPlaced(job.Receipt+placedSuffix)
-	depositor.Placed, depositor.Revert = s.placed.addPlace, job.Revert
+	depositor.Placed, depositor.AskedToLook, depositor.Revert = s.placed.addPlace, s.noteRequest, job.Revert
 	s.pacer = upload.NewPacer(depositor.Uploader.Endpoint(), job.MaxUpload, job.Yield)
 	s.suggestHolders(before.Entries)
 	reporter := task.NewGroup(ctx)
@@ -204,16 +213,23 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 
 func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 	// A scan can miss what is renamed under it. This one makes sure that a single run has two.
-	files, pause := s.timedScan()
+	files, pause := s.timedScan(true)
 	s.awaitNew(files)
 	endLookout := s.lookOut(ctx, files, pause)
 	err := s.compareWithArchive(ctx)
 	if endLookout(); err != nil {
 		return err
 	}
-	for {
-		s.noteScan(s.env.Now())
-		files, pause := s.timedScan()
+	for idleAt := -1; ; {
+		request, due := s.beginLook()
+		files, pause := s.timedScan(due || !s.Watch)
+		if s.folders.changes == idleAt && !due { // so a large folder at rest costs no more than its scans
+			if s.endLook(request); !task.Sleep(ctx, pause) {
+				return ctx.Err()
+			}
+			continue
+		}
+		changes := s.folders.changes
 		s.reportGone(files)
 		s.forgetAllBut(files)
 		s.awaitNew(files)
@@ -222,7 +238,10 @@ func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 		endLookout()
 		s.stopAwaiting(files, left)
 		debt.takeUp(files)
-		s.noteScan(time.Time{})
+		s.endLook(request)
+		if idleAt = -1; s.Watch && len(left) == 0 && s.isIdle() {
+			idleAt = changes
+		}
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
 			endLookout := s.lookOut(ctx, files, pause)
@@ -249,10 +268,17 @@ func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 }
 
 // timedScan also returns the rest that is due before the next scan.
-func (s *adder) timedScan() (files []file, pause time.Duration) {
+func (s *adder) timedScan(thorough bool) (files []file, pause time.Duration) {
 	started := s.env.Now()
-	files = s.scan()
-	return files, max(rescan, scanRestFactor*s.env.Since(started))
+	files = s.walkPaths(thorough)
+	return files, min(max(rescan, scanRestFactor*s.env.Since(started)), longestRest)
+}
+
+// isIdle reports whether a watch has nothing to do until its folders change.
+func (s *adder) isIdle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unfinished()+len(s.failed) == 0
 }
 
 func (s *adder) finish(ctx context.Context, err error) error {

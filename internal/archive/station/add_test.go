@@ -5,15 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 )
 
 func TestAWatcherForgetsFilesThatAreGoneButNotThatTheyFailed(t *testing.T) {
 	dir, events := t.TempDir(), 0
-	s := &adder{
-		AddJob: AddJob{Telescope: "east", Paths: []string{dir}, Watch: true}, emit: func(AddEvent) { events++ },
-		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
-	}
+	s := newAdder(t.Context(), AddJob{Telescope: "east", Paths: []string{dir}, Watch: true}, new(Receipt), func(AddEvent) { events++ })
 	for _, name := range []string{"goes", "stays"} {
 		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
 			t.Fatal(err)

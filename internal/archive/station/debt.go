@@ -28,11 +28,14 @@ type debtReport struct {
 
 func (s *adder) newDebtReport() *debtReport {
 	d := &debtReport{adder: s, unsettled: unsettledFile(s.Receipt + unsettledSuffix)}
+	var known []uint64
 	for _, path := range s.Paths {
-		d.job.Paths = append(d.job.Paths, machine.PathID(path))
+		d.job.Paths = append(d.job.Paths, machine.LastingPathID(path))
+		known = append(known, machine.LastingPathID(path), machine.PathID(path)) // the seventh release stored the second
 	}
 	slices.Sort(d.job.Paths)
-	d.earlier = slices.DeleteFunc(d.unsettled.read(), func(other unsettledJob) bool { return !d.job.covers(other) })
+	slices.Sort(known)
+	d.earlier = slices.DeleteFunc(d.unsettled.read(), func(other unsettledJob) bool { return !other.isCoveredBy(known) })
 	d.takenUp = make(chan uint64, len(d.earlier))
 	run, samePaths := s.env.Rand().Uint64(), machine.PathID(append([]string{s.Receipt}, slices.Sorted(slices.Values(s.Paths))...)...)
 	d.job.Folder = samePaths
@@ -61,8 +64,11 @@ func (d *debtReport) takeUp(files []file) {
 func (d *debtReport) run(ctx context.Context) {
 	for task.Sleep(ctx, d.depositor.Pause) {
 		d.mu.Lock()
-		left := len(d.owed()) + d.unread
-		if scanning := !d.scanBegan.IsZero() && d.env.Since(d.scanBegan) >= d.depositor.Pause; scanning || !d.Watch {
+		left := d.countOwed()
+		if d.word.End = d.look.answered; left > 0 || !d.Watch {
+			d.word.End = d.look.asked // the closing need not wait for a look to be refused
+		}
+		if scanning := !d.look.began.IsZero() && d.env.Since(d.look.began) >= d.depositor.Pause; scanning || d.look.isDue() || !d.Watch {
 			left = max(1, left) // it may not have found its files yet
 		}
 		d.mu.Unlock()
@@ -72,8 +78,8 @@ func (d *debtReport) run(ctx context.Context) {
 
 // end says whether the same command has more to do. cutShort says that the job did not get through its files.
 func (d *debtReport) end(ctx context.Context, cutShort bool) {
-	state, left := rpc.Settled, len(d.owed())+d.unread
-	if !cutShort && d.unread == 0 && left <= maxOwedFiles && !d.Watch {
+	state, left := rpc.Settled, d.countOwed()
+	if !cutShort && d.unread+d.unreadable == 0 && left <= maxOwedFiles && !d.Watch {
 		d.job.Paths = nil // the list has all that is left, so any job that finds those files answers for this one
 	}
 	if cutShort || left > 0 {
@@ -124,7 +130,11 @@ func (d *debtReport) send(ctx context.Context, word rpc.Debt) (heard bool) {
 	return heard
 }
 
-// owed returns the files that wait, have failed or have gone. Secrets, and others that a scan refuses, are no debt. The caller holds mu, or is the only task.
+// countOwed adds to those of owed the files and folders of which the job cannot tell yet. The caller holds mu, or is the only task.
+func (s *adder) countOwed() int { return len(s.owed()) + s.unread + s.unreadable }
+
+// owed returns the files that wait, have failed or have gone. Secrets and others that a scan refuses are no debt, nor
+// are bytes that the archive has as an earlier version. The caller holds mu, or is the only task.
 func (s *adder) owed() []sighting {
 	files := slices.Collect(maps.Values(s.left))
 	for f := range s.failed {
@@ -132,7 +142,7 @@ func (s *adder) owed() []sighting {
 			files = append(files, sighting{file: f})
 		}
 	}
-	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize || s.withSecret[w.file] })
+	return slices.DeleteFunc(append(files, s.vanished...), func(w sighting) bool { return w.size == unknownSize || s.withSecret[w.file] || s.replaced[w.file] })
 }
 
 // owedFiles returns the largest of those.
@@ -145,13 +155,4 @@ func (d *debtReport) owedFiles() (files []owedFile) {
 		files = append(files, owedFileOf(w))
 	}
 	return files
-}
-
-// noteScan takes the time at which a look for new files began, or zero once it has ended.
-func (s *adder) noteScan(began time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if began.IsZero() || s.scanBegan.IsZero() {
-		s.scanBegan = began
-	}
 }

@@ -108,7 +108,6 @@ func (s *adder) forgetAllBut(files []file) {
 		failedAs[f.source()] = f
 	}
 	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return found[f.source()] != f })
-	maps.DeleteFunc(s.replaced, func(f file, _ bool) bool { return found[f.source()] != f })
 	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return found[f.source()] != f })
 	for at, event := range s.troubles {
 		if s.met[at] {
@@ -122,6 +121,9 @@ func (s *adder) forgetAllBut(files []file) {
 			s.vanished = append(s.vanished, sighting{file: f})
 		}
 	}
+	maps.DeleteFunc(s.replaced, func(f file, _ bool) bool {
+		return found[f.source()] != f && !slices.ContainsFunc(s.vanished, func(w sighting) bool { return w.file == f })
+	})
 }
 
 const unknownSize = -1

@@ -125,7 +125,8 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 			callOrigin(ctx, remote, rpc.ReportFull, rpc.FullReport{Grant: a.Grant, Size: size}) // the next try reports again
 		},
 		ReportDebt: func(ctx context.Context, word rpc.Debt) error {
-			_, err := callOrigin(ctx, remote, rpc.ReportAdding, rpc.AddingReport{Grant: a.Grant, Debt: word})
+			request, err := callOrigin(ctx, remote, rpc.ReportAdding, rpc.AddingReport{Grant: a.Grant, Debt: word})
+			d.PassOn(request)
 			return err
 		},
 		CheckGrant: func(ctx context.Context) error {

@@ -19,8 +19,11 @@ func (s *adder) lookOut(ctx context.Context, before []file, pause time.Duration)
 	ctx, stop := context.WithCancel(ctx)
 	scanner.Go(func() {
 		for task.Sleep(ctx, pause) {
-			earlier := indexScan(before).at
-			before, pause = s.timedScan()
+			last, changes := before, s.folders.changes
+			if before, pause = s.timedScan(false); s.folders.changes == changes {
+				continue
+			}
+			earlier := indexScan(last).at
 			s.reportGone(before)
 			for _, f := range before {
 				// A new mode or hard link does not make a new file.

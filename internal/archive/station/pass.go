@@ -70,6 +70,7 @@ func (p *addPass) settle(b fileBatch, err error) error {
 		return nil
 	}
 	p.incomplete.Store(true)
+	p.doubt(b.files)
 	blamed, oneFile := errors.AsType[fileError](err)
 	_, source := errors.AsType[upload.SourceError](err)
 	switch {

@@ -6,9 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -27,6 +25,7 @@ const (
 var (
 	errChanged     = errors.New("it changed while it was read")
 	errMovedInScan = errors.New("it was moved or deleted while its folder was listed; if it was only renamed, run the same command again")
+	errUnlisted    = errors.New("the folder is there, but cannot be listed: if it is on a network share, mount that again or copy the folder")
 )
 
 // file is one state of a file at the station. It changes whenever the file does, as
@@ -70,69 +69,6 @@ func (f file) unchanged() error {
 		return errChanged
 	}
 	return nil
-}
-
-// scan lists the files at and below the paths. A path itself may be a symbolic
-// link, but none below it is followed: it could lead to something private.
-func (s *adder) scan() (files []file) {
-	own, exclusions, searched := s.ownFiles(), s.exclusions(), map[file]error{}
-	for _, path := range s.Paths {
-		root, err := filepath.EvalSymlinks(path)
-		if err != nil {
-			s.trouble(fileLocation{path: path}, "failed", err)
-			continue
-		}
-		filepath.Walk(root, func(at string, info fs.FileInfo, err error) error {
-			below, _ := filepath.Rel(root, at)
-			name := strings.TrimPrefix(catalogue.EscapeName(filepath.ToSlash(filepath.Join(filepath.Base(path), below))), "/")
-			passOver := "skipped"
-			if at == root {
-				passOver = "failed" // it was asked for by name
-			}
-			switch reason := s.whyLeftOut(found{fileLocation{name, at}, filepath.Join(path, below), at == root}, exclusions); {
-			case s.isUnsettledFile(at):
-			case errors.Is(err, fs.ErrNotExist) && (s.Watch || reason != nil): // gone since its folder was read, as a temporary file is
-			case errors.Is(err, fs.ErrNotExist):
-				s.trouble(fileLocation{name, at}, "failed", errMovedInScan)
-			case reason != nil:
-				s.trouble(fileLocation{name, at}, "skipped", reason)
-				if info != nil && info.IsDir() {
-					return filepath.SkipDir
-				}
-			case err != nil:
-				s.trouble(fileLocation{name, at}, "failed", err)
-			case own.has(at, info) || at == root && own.hasFolderAbove(at):
-				if reason = errInDataFolder; own.has(at, info) {
-					reason = errOwn
-				}
-				s.trouble(fileLocation{name, at}, passOver, reason)
-				if info.IsDir() {
-					return filepath.SkipDir
-				}
-			case info.IsDir():
-			case !info.Mode().IsRegular():
-				s.trouble(fileLocation{name, at}, passOver, errors.New("it is a link or a device, not a file"))
-			case info.Size() > MaxFileBytes:
-				s.trouble(fileLocation{name, at}, "failed", errors.New("the largest file is 256 GiB"))
-			case catalogue.CheckName(name) != nil:
-				s.trouble(fileLocation{name, at}, "failed", catalogue.CheckName(name))
-			default:
-				f := fileOf(name, at, info)
-				err := s.checkStart(f)
-				if isSecret(err) {
-					s.trouble(f.source(), passOver, err)
-					break
-				}
-				// One that is large, or cannot be read now, as while another program has it open, is checked again before it is sent.
-				files, searched[f] = append(files, f), err
-			}
-			return nil
-		})
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.searched = searched
-	return files
 }
 
 // fileBatch is the files of one entry: a large one, or many small ones.

@@ -22,13 +22,13 @@ const (
 )
 
 // unsettledFile is the path of a list of the jobs for which the origin may still wait. It shows whether a later job has taken
-// up their work. Without it, the same paths count as the same work.
+// up their work. Without it, the same paths count as the same work, on Linux until the computer restarts.
 type unsettledFile string
 
 type unsettledJob struct {
 	_      struct{} `cbor:",toarray"`
 	Folder uint64   // as in rpc.Debt
-	Paths  []uint64 // the machine.PathID of each, sorted
+	Paths  []uint64 // the machine.LastingPathID of each, sorted
 	Left   []owedFile
 }
 
@@ -57,10 +57,10 @@ func (f owedFile) isIn(scan scanned) bool {
 	return found && (w.hasSamples() || now.size >= f.Size && now.time >= f.Time)
 }
 
-// covers reports whether j has all the paths of another job.
-func (j unsettledJob) covers(other unsettledJob) bool {
-	return !slices.ContainsFunc(other.Paths, func(path uint64) bool {
-		_, found := slices.BinarySearch(j.Paths, path)
+// isCoveredBy reports whether all of j's paths are among some sorted ones.
+func (j unsettledJob) isCoveredBy(paths []uint64) bool {
+	return !slices.ContainsFunc(j.Paths, func(path uint64) bool {
+		_, found := slices.BinarySearch(paths, path)
 		return !found
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 )
 
 // A deposit uploads shelves to three hosts and has the origin sign their entry, retrying whatever fails.
@@ -50,6 +51,8 @@ type Depositor struct {
 	ReportFull func(ctx context.Context, size int64)
 	// ReportDebt, if set, tells the origin what a job has yet to add.
 	ReportDebt func(context.Context, rpc.Debt) error
+	// AskedToLook, if set, is told by ReportDebt of the origin's request to examine all of the job's files.
+	AskedToLook func(request unit.Instant)
 	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 
@@ -57,6 +60,13 @@ type Depositor struct {
 	sample  []*placement.Keeper
 	sampled time.Time
 	trusted []*placement.Keeper // as the origin last named them
+}
+
+// PassOn gives AskedToLook the origin's request, if there is one.
+func (d *Depositor) PassOn(request *rpc.LookRequest) {
+	if request != nil && d.AskedToLook != nil {
+		d.AskedToLook(request.Number)
+	}
 }
 
 // PendingShelf is a shelf that is being deposited.
