@@ -19,6 +19,9 @@ import (
 // Export writes chunks as one MP4 file, with its duration and index at the front. Gaps are cut out.
 // Memory holds a few chunks and the index, which grows by a few megabytes an hour.
 type Export struct {
+	// MayFollow is nil if the chunks' places are not known.
+	MayFollow MayFollow
+
 	file         ExportFile
 	size         int64 // of the media data so far
 	video, audio trackIndex
@@ -95,23 +98,26 @@ func (e *Export) splice(c givenChunk, mayWait bool) error {
 	if chunk.EpochOf(seq) != chunk.EpochOf(e.splicer.seq) && content.liesWithin(e.splicer.pictures) {
 		return nil
 	}
-	decoded := e.splicer.lineage
+	before := brokenOff{seq: e.splicer.seq, decoded: e.splicer.lineage}
+	if e.splicer.started {
+		before.span = (&Segment{Video: e.splicer.pictures}).Length().Duration()
+	}
 	seg, left := e.splicer.add(seq, content, continues)
-	if seg == nil && mayWait && left.repeated == 0 && c.FirstKeyframe() > 0 && e.ledger.whySkipped(content) == NoKeyframe {
+	if seg == nil && mayWait && left.repeated == 0 && c.FirstKeyframe() > 0 && e.whySkipped(c) == NoKeyframe {
 		e.waiting = append(e.waiting, c)
 		return nil
 	}
 	e.ledger.due += len(content.Video) - left.repeated
 	if seg == nil {
 		e.report.Skipped++
-		e.ledger.omit(e.ledger.whySkipped(content), seq, len(content.Video)-left.repeated)
+		e.ledger.omit(e.whySkipped(c), seq, len(content.Video)-left.repeated)
 		return nil
 	}
 	if left.leading > 0 {
 		e.ledger.omit(Leading, seq, left.leading)
 	}
 	if seg.Break && !continues {
-		e.ledger.brokenOff = append(e.ledger.brokenOff, decoded)
+		e.ledger.brokenOff = append(e.ledger.brokenOff, before)
 	}
 	if e.report.Written == 0 || seg.Break {
 		init, err := seg.Settings.Init()

@@ -2,7 +2,10 @@
 
 package media
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Reason says why an Export has left pictures out.
 type Reason int
@@ -30,8 +33,18 @@ type Omission struct {
 type ledger struct {
 	due       int // the pictures that the file must have
 	omissions []Omission
-	brokenOff []Lineage // what had been decoded at each break
+	brokenOff []brokenOff
 }
+
+// brokenOff is the last chunk before a break, and what had been decoded after it.
+type brokenOff struct {
+	seq     uint64
+	span    time.Duration
+	decoded Lineage
+}
+
+// MayFollow reports whether, by their places in the source, chunk next may have the pictures that come directly after those of chunk last, which lasts for span.
+type MayFollow func(last, next uint64, span time.Duration) bool
 
 func (l *ledger) omit(reason Reason, seq uint64, frames int) {
 	l.due -= frames
@@ -43,10 +56,14 @@ func (l *ledger) omit(reason Reason, seq uint64, frames int) {
 	l.omissions = append(l.omissions, Omission{reason, seq, seq, frames})
 }
 
-func (l *ledger) whySkipped(c Content) Reason {
+// whySkipped goes by the places too, since a title card has the same pictures again and again.
+func (e *Export) whySkipped(c givenChunk) Reason {
 	lineage := c.Follows
 	for _, f := range c.Video {
-		if c.Follows != 0 && slices.Contains(l.brokenOff, lineage) {
+		goesOn := func(b brokenOff) bool {
+			return b.decoded == lineage && (e.MayFollow == nil || e.MayFollow(b.seq, c.seq, b.span))
+		}
+		if c.Follows != 0 && slices.ContainsFunc(e.ledger.brokenOff, goesOn) {
 			return OutOfOrder
 		}
 		lineage = lineage.After(f)

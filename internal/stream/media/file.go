@@ -1,5 +1,7 @@
 package media
 
+import "cmp"
+
 // Bytes returns the chunk that has this content, in one fragment.
 func (c Content) Bytes() ([]byte, error) {
 	var init []byte
@@ -10,7 +12,7 @@ func (c Content) Bytes() ([]byte, error) {
 			return nil, err
 		}
 	}
-	return append(WithFollows(WithCounts(Head(init, c.Break), c.Stretch, c.Sequence), c.Follows), Fragment(1, c.Video, c.Audio)...), nil
+	return append(WithFollows(WithCounts(Head(init, c.Break), c.Stretch, c.Sequence), cmp.Or(c.Follows, c.Preceded)), Fragment(1, c.Video, c.Audio)...), nil
 }
 
 // ParseFile takes apart a fragmented MP4 file that has a chunk's tracks. The times stay in the file's own units.

@@ -63,7 +63,7 @@ func (c Content) Overlaps(before Content) bool {
 	return c.BeginsWithin(before.Video) > 0
 }
 
-// WithFollows appends Content.Follows to the result of WithCounts, unless it is zero.
+// WithFollows appends Content.Follows or Content.Preceded to the result of WithCounts, unless it is zero.
 func WithFollows(head []byte, follows Lineage) []byte {
 	if follows == 0 {
 		return head

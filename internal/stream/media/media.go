@@ -6,7 +6,7 @@
 //	free             "umbra", the format version, flags
 //	free             "stretch" and a count of breaks; chunks of earlier releases lack it
 //	free             "sequence" and a count of chunks; likewise
-//	free             "follows" and a Lineage; only if the chunk does not start on an IDR frame
+//	free             "follows" and a Lineage; not after a break, and in earlier releases not before an IDR frame
 //	(moof mdat)...   a few frames each, written as the encoder makes them
 //
 // The tree treats these bytes as opaque and signs them, so settings and breaks are signed too.
@@ -67,6 +67,8 @@ type Content struct {
 	Sequence uint32
 	// Follows names the pictures that the chunk continues. It is zero if it starts on a keyframe, or does not say.
 	Follows Lineage
+	// Preceded takes its place in a chunk that starts on a keyframe. It names the pictures that came just before in the source, though no decoder needs them.
+	Preceded Lineage
 
 	Video []Frame // never empty; DTS strictly rises
 	Audio []Frame

@@ -57,7 +57,7 @@ func Parse(data []byte) (Content, error) {
 		if err != nil {
 			return Content{}, fmt.Errorf("reading a chunk's settings: %w", err)
 		}
-		c.Settings = &settings
+		c.Settings, c.Preceded, c.Follows = &settings, c.Follows, 0
 	}
 	if c.Break && c.Settings != nil && len(c.Video) == 1 {
 		c.Video[0].Length = openingLength(c.Video[0], c.Settings)

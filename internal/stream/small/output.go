@@ -1,6 +1,7 @@
 package small
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -86,6 +87,8 @@ func (o *output) pack(c media.Content, s second) ([]byte, error) {
 	c.Break, c.Stretch, c.Sequence = s.Break, s.Stretch, s.Sequence
 	if c.Settings == nil {
 		c.Follows = o.lineage
+	} else {
+		c.Preceded = cmp.Or(s.Preceded, s.Follows)
 	}
 	data, err := c.Bytes()
 	if err == nil && !o.budget.allows(len(data), s.length()) {
