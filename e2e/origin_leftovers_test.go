@@ -180,3 +180,21 @@ func TestExportFailsIfItCannotHoldTheSoundOfAPause(t *testing.T) {
 		t.Errorf("export: %v\n%s", err, said)
 	}
 }
+
+func TestSoundThatWaitsForKeepersStaysWithItsBroadcast(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	commentary(t, origin.RTMPURL, 6).wait()
+	eventually(t, "the sound to wait for keepers", func() bool { return len(leftoversIn(origin.data, leftovers.OnAirPrefix+"*")) == 1 })
+	origin.stop()
+	key, hidden := filepath.Join(origin.data, "origin.key"), filepath.Join(t.TempDir(), "origin.key")
+	must(t, os.Rename(key, hidden))
+	origin.restart().stop()
+	if kept, aside := keptSound(origin.data), keptSound(filepath.Join(origin.data, "other-broadcast-1")); len(kept) != 0 || len(aside) != 1 {
+		t.Fatalf("the new broadcast has %q, and the old one %q", kept, aside)
+	}
+	must(t, os.Rename(hidden, key))
+	if origin.restart(); len(keptSound(origin.data)) != 1 {
+		t.Error("the sound has not come back with its key")
+	}
+}

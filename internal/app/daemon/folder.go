@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/leftovers"
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/health"
@@ -71,7 +72,7 @@ func (d *Daemon) originFiles() []string {
 	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
 	}
-	return slices.Concat(names, []string{datadir.SecretsFile, datadir.HistoryFile, datadir.EventFile}, archive.Contents(d.Dir.Path))
+	return slices.Concat(names, []string{datadir.SecretsFile, datadir.HistoryFile, datadir.EventFile, leftovers.Name}, archive.Contents(d.Dir.Path))
 }
 
 // takeBack goes on with a broadcast whose files were set aside while its key was missing. They include its
