@@ -2,10 +2,10 @@ package belated
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"slices"
 	"umbra/internal/app/director"
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
@@ -71,12 +71,23 @@ func (s *Sounds) progress(sound sent.Sound) sent.Fate {
 }
 
 // FateOfSound implements sent.SoundArchive.
-func (s *Sounds) FateOfSound(sound sent.Sound) (fate sent.Fate) {
+func (s *Sounds) FateOfSound(sound sent.Sound) sent.Fate { return s.fateOf(sound, false) }
+
+// FateOfAiredSound is FateOfSound for a file whose telescope this origin's own switcher had on air all that time. Only the times off air decide.
+func (s *Sounds) FateOfAiredSound(sound sent.Sound) sent.Fate { return s.fateOf(sound, true) }
+
+func (s *Sounds) fateOf(sound sent.Sound, aired bool) (fate sent.Fate) {
 	progress := s.Progress(sound)
 	if progress == sent.Archived {
 		return progress
 	}
-	if s.archive.judge(func(j judge) { fate = j.fateOfSound(sound) }); fate == sent.Wanted {
+	s.archive.judge(func(j judge) {
+		if aired {
+			j.choices = nil
+		}
+		fate = j.fateOfSound(sound)
+	})
+	if fate == sent.Wanted {
 		return progress
 	}
 	return fate
@@ -133,22 +144,22 @@ func (j judge) fateOfSound(s sent.Sound) sent.Fate {
 	}
 }
 
-// airtimeOf says whether a telescope was the show's for all of a time, for none of it, or for a part.
+// airtimeOf is Wanted if a telescope was on air for all of a time, and Unwanted if the show wanted it for none. While another stood in for it, neither holds.
 func airtimeOf(telescope string, from unit.Instant, span time.Duration, choices director.Choices, off offair.Stretches) sent.Fate {
-	chosen, aired := 0, 0
+	aired, wanted := 0, 0
 	for i := range soundSteps + 1 {
 		at := from.Add(span / soundSteps * time.Duration(i))
-		if choices.StandingOf(telescope, at) != director.Chosen {
-			continue
-		}
-		if chosen++; !off.Touch(at, time.Nanosecond) {
+		if choices.HadOnAir(telescope, at) {
 			aired++
+		}
+		if choices.StandingOf(telescope, at) == director.Chosen && !off.Touch(at, time.Nanosecond) {
+			wanted++
 		}
 	}
 	switch {
-	case chosen > soundSteps && !off.Touch(from, span):
+	case aired > soundSteps && !off.Touch(from, span):
 		return sent.Wanted
-	case aired == 0:
+	case wanted == 0:
 		return sent.Unwanted
 	}
 	return sent.Doubtful

@@ -1,12 +1,15 @@
 package belated
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"umbra/internal/app/director"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/offair"
 	"umbra/internal/stream/sent"
+	"umbra/internal/tree/decision"
 )
 
 func TestSoundIsWantedOnlyIfAllOfItWasOnAir(t *testing.T) {
@@ -27,6 +30,18 @@ func TestSoundIsWantedOnlyIfAllOfItWasOnAir(t *testing.T) {
 	} {
 		if got := airtimeOf(c.telescope, c.from, 30*time.Second, choices, off); got != c.want {
 			t.Errorf("%s: the fate is %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestSoundIsNotWantedFromWhileAnotherTelescopeStoodIn(t *testing.T) {
+	var log []decision.Decision
+	for at, choice := range map[unit.Instant]string{10e9: "cut:east", 11e9: "on-air:east", 50e9: "on-air:west", 150e9: "on-air:east"} {
+		log = append(log, decision.Decision{Key: decision.KeyOf(decision.ChosenKind, fmt.Sprint(at)), Value: choice, Basis: decision.Decided, At: at})
+	}
+	for from, want := range map[unit.Instant]sent.Fate{10e9: sent.Wanted, 48e9: sent.Doubtful, 100e9: sent.Doubtful, 151e9: sent.Wanted} {
+		if got := airtimeOf("east", from, 30*time.Second, director.ChoicesAmong(log), nil); got != want {
+			t.Errorf("from %v the fate is %d, not %d", from.Sub(0), got, want)
 		}
 	}
 }

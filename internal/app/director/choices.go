@@ -219,3 +219,13 @@ func (choices Choices) StandingOf(telescope string, at unit.Instant) Standing {
 	}
 	return standing
 }
+
+// HadOnAir reports whether the last choice by some time was of a telescope. One that is Chosen is not on air while another stands in for it.
+func (choices Choices) HadOnAir(telescope string, at unit.Instant) bool {
+	for _, c := range slices.Backward(choices) {
+		if c.when.At <= at {
+			return strings.EqualFold(c.telescope, telescope)
+		}
+	}
+	return true
+}
