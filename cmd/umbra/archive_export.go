@@ -118,7 +118,10 @@ func (p *picked) export(out string, numbers numbering, continues []bool, notes [
 	}
 	defer os.Remove(partial)
 	defer file.Close()
-	mp4 := media.NewExport(file)
+	mp4, places := media.NewExport(file), map[uint64]chain.Place{}
+	mp4.MayFollow = func(last, next uint64, span time.Duration) bool {
+		return numbers.clocks.MayFollow(places[last], places[next], span)
+	}
 	bar := startBar(p.cmd, !p.flags.json, "exporting")
 	defer bar.stop()
 
@@ -129,6 +132,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool, notes [
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	var written []chain.Place
+	var sounds soundLedger
 	hasLast, steps := false, stepFinder{clocks: numbers.clocks, cuts: cutsIn(&p.records), notes: notes}
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
@@ -144,16 +148,17 @@ func (p *picked) export(out string, numbers numbering, continues []bool, notes [
 			p.fail(it.Path(), f.err)
 			return nil
 		}
-		written = append(written, it.Place())
+		written, places[it.Seq] = append(written, it.Place()), it.Place()
 		steps.add(it.Place(), f.Bytes(), goesOn)
 		if err := add(it.Seq, f.Bytes()); err != nil {
 			return err
 		}
-		return p.fill(mp4, pauses[it.Path()])
+		return p.fill(mp4, pauses[it.Path()], &sounds)
 	})
 	if err != nil {
 		return gaps, err
 	}
+	p.reportSounds(&sounds)
 	gaps = p.reportGaps(numbers.gaps(written))
 	p.reportStepsBack(steps.found)
 	report, err := mp4.Finish()

@@ -20,6 +20,9 @@ import (
 // soundSlack is how far the date of such a file may be from that of the last chunk before it, in either direction.
 const soundSlack = 1500 * time.Millisecond
 
+// feedsApart is how much later one origin may get the source than the other.
+const feedsApart = 8 * time.Second
+
 var (
 	errLacksSound = errors.New("the file was written, but lacks sound that was on air with no picture")
 	errStillHeld  = errors.New("the file was written, but an origin still holds sound or video that may be part of the show. " +
@@ -80,7 +83,7 @@ func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 		path := picked[last].Path()
 		if pauses[path] == nil {
 			pauses[path] = &pause{left: time.Duration(next - picked[last].Time)}
-			if last+1 < len(picked) && picked[last+1].Facts.Start != catalogue.Break {
+			if last+1 < len(picked) && picked[last+1].Facts.Start != catalogue.Break && pauses[path].left <= longestStep {
 				pauses[path].left = 0 // the pictures go on
 			}
 		}
@@ -89,8 +92,24 @@ func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 	return pauses
 }
 
-// fill writes the sound of a pause, which may be nil. It names each file that has no place, since another telescope stood in or its format differs.
-func (p *picked) fill(mp4 *media.Export, in *pause) error {
+// A soundFile is one that export has read.
+type soundFile struct {
+	catalogue.Item
+	print media.SoundPrint
+}
+
+// soundLedger has what became of each file.
+type soundLedger struct{ written, leftOut []soundFile }
+
+// has reports whether a file's sound is in the export. Both origins archive a pause in which each has acted.
+func (l *soundLedger) has(file soundFile) bool {
+	return file.print != nil && slices.ContainsFunc(l.written, func(w soundFile) bool {
+		return time.Duration(w.Time-file.Time).Abs() <= feedsApart+soundSlack && w.print.Has(file.print)
+	})
+}
+
+// fill writes the sound of a pause, which may be nil. A file has no place if another telescope stood in, or its format differs.
+func (p *picked) fill(mp4 *media.Export, in *pause, ledger *soundLedger) error {
 	if in == nil {
 		return nil
 	}
@@ -102,18 +121,26 @@ func (p *picked) fill(mp4 *media.Export, in *pause) error {
 			continue
 		}
 		sound, err := media.ParseLoneSound(data.Bytes())
-		written := false
-		if err == nil && in.left > 0 && sound.Length().Duration()-soundSlack <= in.left {
+		file, written := soundFile{it, sound.Print()}, false
+		if err == nil && in.left > 0 && sound.Length().Duration()-soundSlack <= in.left && !ledger.has(file) {
 			if written, err = mp4.AddSound(sound); err != nil {
 				return err
 			}
 		}
 		if written {
 			in.left -= sound.Length().Duration()
+			ledger.written = append(ledger.written, file)
 		} else {
-			p.doubt(errLacksSound)
-			p.flags.print(p.cmd, map[string]any{"event": "sound-left-out", "item": it.Path()}, "%s: left out, because it fits into no pause of the pictures. 'umbra archive get' fetches it", it.Path())
+			ledger.leftOut = append(ledger.leftOut, file)
 		}
 	}
 	return nil
+}
+
+// reportSounds names each file whose sound the export lacks.
+func (p *picked) reportSounds(ledger *soundLedger) {
+	for _, file := range slices.DeleteFunc(ledger.leftOut, ledger.has) {
+		p.doubt(errLacksSound)
+		p.flags.print(p.cmd, map[string]any{"event": "sound-left-out", "item": file.Path()}, "%s: left out, because it fits into no pause of the pictures. 'umbra archive get' fetches it", file.Path())
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -39,5 +40,38 @@ func TestSoundFollowsASecondThatBothOriginsHaveSigned(t *testing.T) {
 	pauses := pausesOf(picked, append(picked, again), []catalogue.Item{chunkAt(20, 0)})
 	if found := pauses[picked[1].Path()]; found == nil || found.left < time.Hour {
 		t.Errorf("the pauses are %v", pauses)
+	}
+}
+
+func TestSoundGoesIntoAStallThatEndsBetweenKeyframes(t *testing.T) {
+	picked := []catalogue.Item{chunkAt(10, catalogue.Break), chunkAt(11, catalogue.NoKeyframe), chunkAt(41, catalogue.NoKeyframe)}
+	if found := pausesOf(picked, picked, []catalogue.Item{chunkAt(12, 0)})[picked[1].Path()]; found == nil || found.left != 30*time.Second {
+		t.Errorf("the pause is %+v", found)
+	}
+}
+
+func TestSoundThatBothOriginsHaveArchivedIsWrittenOnce(t *testing.T) {
+	file := func(second int64, from, to uint32) soundFile {
+		f := soundFile{Item: chunkAt(second, 0)}
+		for frame := from; frame < to; frame++ {
+			f.print = binary.BigEndian.AppendUint32(f.print, frame)
+		}
+		return f
+	}
+	ledger := soundLedger{written: []soundFile{file(10, 5, 1500)}}
+	for name, c := range map[string]struct {
+		file soundFile
+		has  bool
+	}{
+		"from a later feed":         {file(15, 0, 1503), true},
+		"from a feed that hung up":  {file(10, 5, 700), true},
+		"from a feed that went on":  {file(10, 5, 2000), false},
+		"other sound":               {file(10, 2000, 3000), false},
+		"a jingle that comes again": {file(40, 5, 1500), false},
+		"a file that is no sound":   {file(10, 0, 0), false},
+	} {
+		if got := ledger.has(c.file); got != c.has {
+			t.Errorf("%s: the export has it: %v", name, got)
+		}
 	}
 }

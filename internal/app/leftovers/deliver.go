@@ -3,6 +3,8 @@ package leftovers
 // Sound that is sure to be from on air goes to the archive by itself. The user decides on the rest.
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -23,8 +25,12 @@ type Sound struct {
 	Telescope string
 	// All of it was made between From and To, on the clock of whoever kept it. Both are zero for a file of an earlier start.
 	From, To unit.Instant
+	// Began is when its first frame came, which may be an exposure after From.
+	Began unit.Instant
 	// OnAir says that the archive has wanted it before.
 	OnAir bool
+
+	unread bool // the disk did not give its bytes at the last try
 }
 
 func (s Sound) path() string {
@@ -65,7 +71,17 @@ func (f *Folder) offerEarlier() {
 func (f *Folder) Undelivered() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.offered) + f.coming
+	return f.deliverable() + f.coming
+}
+
+// deliverable leaves out the files that cannot be read. They are offered again, but the user is told of them. It needs the lock.
+func (f *Folder) deliverable() (files int) {
+	for _, s := range f.offered {
+		if !s.unread {
+			files++
+		}
+	}
+	return files
 }
 
 // Deliver offers each such file once, oldest first. It deletes those that are archived, and notes in their names what is known of the others.
@@ -78,15 +94,20 @@ func (f *Folder) Deliver(offer Offer) {
 		s := offered[name]
 		fate := offer(s, func() []byte {
 			data, err := disk.ReadFile(f.fsys, s.path(), chunk.MaxSize)
-			if err != nil {
+			if s.unread = err != nil; errors.Is(err, fs.ErrNotExist) {
 				f.setOffered(name, nil) // the user has taken it, or the card
+			} else {
+				f.setOffered(name, &s)
+			}
+			if err != nil {
 				return nil
 			}
 			return data
 		})
 		switch fate {
 		case sent.Wanted, sent.Held:
-			if known := (Sound{s.Name, s.Telescope, s.From, s.To, true}); !s.OnAir && f.rename(s.path(), known.path()) {
+			known := s
+			if known.OnAir = true; !s.OnAir && f.rename(s.path(), known.path()) {
 				f.setOffered(name, &known)
 			}
 		case sent.Archived:

@@ -134,7 +134,7 @@ func (f *Folder) look() {
 		delete(f.waiting, card)
 	}
 	f.files = len(names)
-	f.health.RaiseIf(f.files > len(f.offered), f.undecided())
+	f.health.RaiseIf(f.files > f.deliverable(), f.undecided())
 }
 
 // mayBeWanted is also false for what file managers and players leave in a folder.

@@ -2,12 +2,14 @@ package leftovers
 
 import (
 	"log/slog"
+	"syscall"
 	"testing"
 
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/health"
 	"umbra/internal/ingest"
+	"umbra/internal/stream/sent"
 )
 
 func open(fsys disk.FS) (*Folder, *health.Set) {
@@ -79,4 +81,27 @@ func TestOnlyFilesThatMayBePartOfTheShowWait(t *testing.T) {
 		t.Error("a file that is on its way does not wait")
 	}
 	expect("once that is saved", true)
+}
+
+func TestSoundIsOfferedAgainAfterAReadError(t *testing.T) {
+	fsys := fakedisk.New()
+	f, warnings := open(fsys)
+	f.KeepSound(Sound{Name: "a.aac"}, []byte("sound"))
+	f.Close()
+	var archived []byte
+	offer := func(_ Sound, read func() []byte) sent.Fate {
+		if archived = read(); archived == nil {
+			return sent.Unknown
+		}
+		return sent.Archived
+	}
+	fsys.FailOnce(0, syscall.EIO)
+	f.Deliver(offer)
+	if f.Look(); f.Close() != nil || archived != nil || len(warnings.List()) != 1 {
+		t.Fatalf("after the error the archive has %q, and it says %v", archived, warnings.List())
+	}
+	f.Deliver(offer)
+	if f.Close(); string(archived) != "sound" || f.Waiting(0) || len(warnings.List()) != 0 {
+		t.Errorf("the archive has %q, and it says %v", archived, warnings.List())
+	}
 }

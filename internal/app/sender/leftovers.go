@@ -27,7 +27,11 @@ func (l sortedLeftovers) Keep(name string, data []byte, of ingest.SoundSource) {
 		l.Folder.Keep(leftovers.OffAirPrefix+name, data)
 		return
 	}
-	l.KeepSound(leftovers.Sound{Name: name, From: min(cmp.Or(lastMade, now), now.Add(-time.Since(of.Since))), To: now}, data)
+	sound := leftovers.Sound{Name: name, From: min(cmp.Or(lastMade, now), now.Add(-time.Since(of.Since))), To: now}
+	if began, named := ingest.SoundBegan(name); named {
+		sound.Began = now.Add(-time.Since(began))
+	}
+	l.KeepSound(sound, data)
 }
 
 // offerSound has the origin archive the sound that it knows to be from on air. Only one connection does that at a time.
@@ -56,6 +60,7 @@ func (c *connection) offerSound() (err error) {
 		if sound.Data = read(); sound.Data == nil {
 			return sent.Unknown
 		}
+		sound.From = max(s.From, s.Began).Add(c.ahead()) // all of its time is wanted, and this dates the file
 		return ask(sound)
 	})
 	return err

@@ -198,8 +198,12 @@ func (s *sender) awaitEnd(ctx context.Context, recorded <-chan error) (failure e
 		if held.Seconds < last.Seconds || sounds < lastSounds || held.Unconfirmed > last.Unconfirmed {
 			progressAt = time.Now()
 		}
-		hurried := failure != nil || ctx.Err() != nil || held.Unconfirmed == held.Seconds
-		reached := len(s.origins.answering())
+		stopped, reached := failure != nil || ctx.Err() != nil, len(s.origins.answering())
+		hurried := stopped || held.Unconfirmed == held.Seconds
+		// Sound alone can be waiting for an origin that is off only while another answers.
+		if !stopped && held.Seconds == 0 && sounds > 0 && (reached == 0 || reached >= len(s.cfg.Link.Origins)) {
+			progressAt = time.Now()
+		}
 		done := held.Seconds+sounds == 0 && (reached >= len(s.cfg.Link.Origins) || time.Since(began) > reachTime)
 		if recorded == nil && (done || hurried && time.Since(progressAt) > stopPatience) {
 			if done && reached == 0 {

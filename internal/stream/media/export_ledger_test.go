@@ -107,3 +107,37 @@ func TestAnExportGoesOnAtAKeyframeInsideAChunk(t *testing.T) {
 		}
 	}
 }
+
+// A title card has the pictures from before a break again, at a later place.
+func TestAnExportTakesNoChunkForOneInTheWrongPlaceByItsPicturesAlone(t *testing.T) {
+	all := seconds(t)
+	later := notKeyframe(all[1])
+	later.Follows = media.Lineage(0).After(all[0].Video...)
+	for seq, want := range map[uint64]media.Reason{2: media.OutOfOrder, 18: media.NoKeyframe} {
+		export := media.NewExport(mediatest.TempFile(t))
+		export.MayFollow = func(last, next uint64, _ time.Duration) bool { return next == last+1 }
+		err := errors.Join(export.Add(1, mediatest.Chunk(t, all[0])), export.Add(9, mediatest.Chunk(t, all[2])), export.Add(seq, mediatest.Chunk(t, later)))
+		if got := export.Omissions(); err != nil || len(got) != 1 || got[0].Reason != want {
+			t.Errorf("chunk %d: the omissions are %v (%v)", seq, got, err)
+		}
+	}
+}
+
+// After a stall the origin's timeline goes on as if there had been none.
+func TestAnExportKeepsThePicturesThatGoOnAfterSoundWithNoPicture(t *testing.T) {
+	all := []media.Content{withSound(seconds(t)[0], stereo), withSound(seconds(t)[1], stereo)}
+	var file []byte
+	for _, f := range all[0].Settings.Audio.WithHeaders(slices.Repeat(all[0].Audio, 30)) {
+		file = append(file, f.Data...)
+	}
+	sound, errSound := media.ParseLoneSound(file)
+	export := media.NewExport(mediatest.TempFile(t))
+	errFirst := export.Add(1, mediatest.Chunk(t, all[0]))
+	_, errLaid := export.AddSound(sound)
+	errNext := export.Continue(2, mediatest.Chunk(t, notKeyframe(all[1])))
+	report, err := export.Finish()
+	want := 2*time.Second + sound.Length().Duration()
+	if err := errors.Join(errSound, errFirst, errLaid, errNext, err); err != nil || export.Omissions() != nil || (report.Length-want).Abs() > 200*time.Millisecond {
+		t.Errorf("it lasts %v of %v, and leaves out %v (%v)", report.Length, want, export.Omissions(), err)
+	}
+}

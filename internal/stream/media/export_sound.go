@@ -5,7 +5,10 @@ package media
 // This file has how an Export takes sound that no chunk carried. The last picture before it is held meanwhile.
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
@@ -35,7 +38,25 @@ func ParseLoneSound(data []byte) (s LoneSound, _ error) {
 // Length is how long the sound lasts.
 func (s LoneSound) Length() Ticks { return s.format.Span(int64(len(s.frames))) }
 
-// AddSound appends sound to the chunks so far. The next chunk must be one that continues none of them.
+// Print returns a checksum of each frame.
+func (s LoneSound) Print() (print SoundPrint) {
+	for _, frame := range s.frames {
+		print = binary.BigEndian.AppendUint32(print, crc32.ChecksumIEEE(frame))
+	}
+	return print
+}
+
+// A SoundPrint stands for a file's frames.
+type SoundPrint []byte
+
+// Has reports whether it has all of another file's sound. Two origins may begin and end a file some frames apart, so the other's edges do not count.
+func (p SoundPrint) Has(other SoundPrint) bool {
+	const edgeFrames = 48 // about a second
+	edge := crc32.Size * min(edgeFrames, len(other)/crc32.Size/4)
+	return bytes.Contains(p, other[edge:len(other)-edge])
+}
+
+// AddSound appends sound to the chunks so far. The next chunk begins after it, whatever its timestamps say.
 // It reports false, and writes nothing, if no chunk has been written or the sound's format is not the last one's.
 func (e *Export) AddSound(s LoneSound) (written bool, err error) {
 	sp := &e.splicer
@@ -47,7 +68,7 @@ func (e *Export) AddSound(s LoneSound) (written bool, err error) {
 		laid = sp.sound.lay(laid, frame)
 	}
 	sp.end = max(sp.end, sp.sound.next())
-	sp.lastDTS = sp.end - 1 // so the next chunk begins after it, whatever its timestamps say
+	sp.lastDTS, sp.paused = sp.end-1, true
 	e.video.last.Length, e.report.Length = sp.end-e.video.last.DTS, (sp.end - spliceStart).Duration()
 	return true, e.write(&e.audio, laid)
 }

@@ -91,6 +91,7 @@ type Splicer struct {
 	end      Ticks
 	shownEnd Ticks // when the last picture stops being shown
 	sound    soundtrack
+	paused   bool // sound with no picture has been laid since that chunk
 }
 
 // spliceStart is where the timeline begins. MPEG-TS needs room for a clock reference before it.
@@ -129,8 +130,8 @@ func (sp *Splicer) add(seq uint64, c Content, continues bool) (_ *Segment, left 
 	}
 	left.repeated = len(given) - len(c.Video)
 	lineage := sp.lineage.After(c.Video...)
-	if next && seq != sp.seq+1 {
-		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
+	if next && (seq != sp.seq+1 || sp.paused) {
+		sp.shift = sp.end - c.Video[0].DTS // the timeline of another origin is its own, and no origin's has room for a long pause
 	}
 	first := c.Video[0].DTS + sp.shift
 	follows := next && !c.Break && first > sp.lastDTS && first < sp.end+MaxSpan &&
@@ -160,7 +161,7 @@ func (sp *Splicer) Continue(seq uint64, c Content) *Segment {
 
 // accept completes a segment that has its pictures, and goes on from it.
 func (sp *Splicer) accept(seq uint64, lineage Lineage, given []Frame, seg *Segment, sound []Frame) *Segment {
-	sp.started, sp.seq, sp.lineage, sp.pictures = true, seq, lineage, given
+	sp.started, sp.paused, sp.seq, sp.lineage, sp.pictures = true, false, seq, lineage, given
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	sp.shownEnd = max(sp.shownEnd, ShownEnd(seg.Video))
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
