@@ -74,8 +74,9 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest && !awaited(takes[next]) {
 		next++
 	}
-	if lacked == 0 {
-		from = next // nothing is known of the last run, and it may have shown all of these
+	// With nothing known of the last run, the archive gets all that came since it stopped and that neither origin has signed.
+	for lacked == 0 && from < next && (takes[from].settled || b.skew.has(b.skew.otherPast, takes[from].print)) {
+		from++
 	}
 	s.unshown, s.shown = takes[from:next], takes[next:]
 	switch {

@@ -97,3 +97,29 @@ func TestATakeoverArchivesNoChunkThatIsStillOpen(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// The first origin dies before the source begins, and nobody confirms that for 12 s.
+func TestALateTakeoverArchivesWhatNoOriginHasSigned(t *testing.T) {
+	for signedItself, want := range map[int]string{0: "(a)(b)(c)(d)(e)(f)(g)(h)ijkl", 3: "(d)(e)(f)(g)(h)ijkl"} {
+		buffer, died := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
+		now := died
+		for i, letter := range []byte("abcdefghijkl") {
+			buffer.Begin(now, Start{Keyframe: true, Made: now}).settled = i < signedItself
+			buffer.Write([]byte{letter})
+			buffer.End()
+			now = now.Add(time.Second)
+		}
+		var got string
+		note := func(format string) func(*chunk.Chunk) {
+			return func(c *chunk.Chunk) { got += fmt.Sprintf(format, c.Bytes()) }
+		}
+		New(now, Config{
+			Signer: signer, Rate: rate, SliceSize: sliceSize, Began: began, Restarted: true, Backup: true, Reserve: func(uint64) {},
+			Succeeds: buffer.Succeed(now, 7, 0, died.Add(-time.Second), true),
+			OnSlice:  func(*chunk.Slice) {}, OnChunk: note("%s"), OnUnshown: note("(%s)"),
+		}).Resume(now)
+		if got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
