@@ -39,6 +39,7 @@ type Origin struct {
 	proofs   unit.Bucket
 	reached  bool
 	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
+	smallRun uint32            // the highest epoch of another run's small picture that one has shown
 	census   census.Total
 	// counterpartCensus counts the people whom the other picture's tree speaks for. It is nil without that tree.
 	counterpartCensus *census.Total
@@ -380,6 +381,7 @@ func (o *Origin) Status(now unit.Instant) Status {
 		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
 	}
 	s.Audience, s.Origin.Reached, s.Origin.Played = int(o.audience(now)), o.reached, o.played
+	s.Origin.ShownEpoch = max(o.played.Pos.Epoch(), o.smallRun)
 	var small *census.Total
 	if o.node.Counterpart != nil && !o.node.Small() {
 		small = o.counterpartCensus

@@ -74,7 +74,11 @@ func (m mirrored) Shown(now unit.Instant, h chunk.SliceHeader) { m.full.shownSma
 // shownSmall moves the numbers past a slice that a viewer has of another run's small picture. That viewer would play no lower one.
 // The other origin of a pair is left out: it may still be acting, and the two settle that by the full picture.
 func (o *Origin) shownSmall(now unit.Instant, h chunk.SliceHeader) {
-	partners := o.pairForSmall() != nil && !chunk.SameOrigin(h.Seq, chunk.Number(o.Slicer.Epoch(), 0))
+	ofOther := !chunk.SameOrigin(h.Seq, chunk.Number(o.Slicer.Epoch(), 0))
+	if h.Run != o.run || ofOther { // a takeover keeps the other's Run
+		o.smallRun = max(o.smallRun, chunk.EpochOf(h.Seq))
+	}
+	partners := o.pairForSmall() != nil && ofOther
 	if h.Run != o.run && !partners {
 		o.Slicer.Shown(now, h)
 	}

@@ -94,6 +94,7 @@ type OriginStatus struct {
 	Caveats       census.Caveats    // of People
 	Reached       bool              // a question has come from as far away as the link is meant to work
 	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
+	ShownEpoch    uint32            // the highest epoch of another run that a peer has shown, in either picture
 	Quality       census.Quality
 	Spare         int              // viewers that it would still admit
 	Outdated      []netip.AddrPort // a few programs that have lately asked in another version of the protocol

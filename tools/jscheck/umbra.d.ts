@@ -36,6 +36,7 @@ interface Status {
   max_upload_mbps: number;
   stream_mbps: number;
   can_control: boolean;
+  token_held?: boolean;
   link: string;
   warnings: Warning[];
   origin?: OriginStatus;

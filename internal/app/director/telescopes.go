@@ -11,11 +11,15 @@ import (
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/tree/decision"
 )
 
 const telescopeKind = "telescope"
+
+// SecretsKept is dated by when the operator last chose "Keep the old stream key", at either origin. Earlier telescopes need a word of their own.
+const SecretsKept decision.Key = "secrets-kept"
 
 var errTooManyTelescopes = fmt.Errorf("an origin takes at most %d telescopes", ingest.MaxTelescopes)
 
@@ -80,12 +84,36 @@ func (d *Director) Telescopes() (list []Telescope) {
 	return list
 }
 
+// TelescopeNames returns those that are decided on, even if they have yet to be let in.
+func (d *Director) TelescopeNames() (names []string) {
+	for _, t := range telescopesOf(d.Decisions()) {
+		names = append(names, t.name)
+	}
+	return names
+}
+
+// TelescopeAdded returns the date at which the operator last added a telescope, on a console or by a new flag.
+func (d *Director) TelescopeAdded(name string) unit.Instant {
+	set, key := d.Decisions(), telescopeKey(name)
+	var at unit.Instant
+	if stands := set.Get(key); stands.Basis == decision.Decided {
+		at = stands.At
+	}
+	for _, u := range firstUses(set) {
+		if u.key == key && u.changed && u.value != "" {
+			at = max(at, u.at)
+		}
+	}
+	return at
+}
+
 func (d *Director) addTelescope(call httpapi.Call, body named) error {
 	name, err := ingest.CheckName(body.Name)
 	if err != nil {
 		return err
 	}
 	return d.decide(call, func(dr *draft) error {
+		dr.now = max(dr.now, dr.Get(SecretsKept).At)
 		number := dr.addTelescope(name)
 		if number > ingest.MaxTelescopes {
 			return errTooManyTelescopes

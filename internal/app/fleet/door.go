@@ -28,6 +28,8 @@ type DoorConfig struct {
 	Broadcast ed25519.PublicKey
 	List      *List
 	Pass      func() Pass
+	// HoldsPass, if set, reports whether the pass may have been replaced. It then makes no further server one of the operator's.
+	HoldsPass func() bool
 	// Named reports whether the operator has put an address into the link, which vouches for a server as the pass does.
 	// That is not known until the link's names have been looked up.
 	Named func(netip.AddrPort) (named, known bool)
@@ -40,6 +42,7 @@ type Door struct {
 	cfg           DoorConfig
 	cookies, pass prover
 	passAt        time.Time // when the pass was last asked for
+	holdsPass     bool      // as of then
 	opened        time.Time
 	own, others   line
 	hosts         *gate.Hosts // of the others
@@ -69,6 +72,7 @@ type sender struct {
 	addr      netip.AddrPort
 	own       bool
 	wrongPass bool
+	heldPass  bool // only the pass speaks for it, and that may have been replaced
 }
 
 // NewDoor takes no check-in before Run.
@@ -91,7 +95,8 @@ func (d *Door) Receive(in datagram.Datagram) {
 		return
 	}
 	now := time.Now()
-	if now.Sub(d.passAt) >= time.Second {
+	if now.Sub(d.passAt) >= time.Second || d.holdsPass && !d.cfg.HoldsPass() {
+		d.holdsPass = d.cfg.HoldsPass != nil && d.cfg.HoldsPass() // first, since a newer pass is in force before the hold ends
 		pass := d.cfg.Pass()
 		d.pass, d.passAt = newProver(pass[:]), now
 	}
@@ -102,6 +107,7 @@ func (d *Door) Receive(in datagram.Datagram) {
 	hasPass := proof.equal(d.pass.mac(proved))
 	named, known := d.cfg.Named(in.Remote)
 	from := sender{addr: in.Remote, own: hasPass || atItsAddress && named, wrongPass: !hasPass && proof != mac{}}
+	from.heldPass = hasPass && !named && d.holdsPass
 	line := &d.others
 	if from.own {
 		line = &d.own

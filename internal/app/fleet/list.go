@@ -96,6 +96,9 @@ func (l *List) take(c checkIn, from sender) {
 	if old != nil {
 		e = *old
 	}
+	if from.heldPass {
+		from.own = slices.ContainsFunc(slices.Collect(maps.Values(l.entries)), func(known *entry) bool { return known.Key == key && known.Own })
+	}
 	sameRun := run == e.Run && e.number != 0
 	overtaken := sameRun && c.Number < e.number || run == e.earlierRun && l.looks-e.heardAt < doubtedAfter
 	if from.own && !overtaken {

@@ -81,7 +81,7 @@ func connOf(r *http.Request) *connState {
 func callOf(r *http.Request) (Call, error) {
 	conn := connOf(r)
 	call := Call{Version: r.Header.Get("Umbra-Version"), Console: r.Header.Get("Umbra-Console"), conn: conn.socket}
-	call.Arrived = time.Now().Add(-waited(call.conn))
+	call.Arrived = time.Now().Add(-max(waited(call.conn), admissionOf(r).waited))
 	if call.Began = call.Arrived; conn.requests == 1 && conn.opened.Before(call.Arrived) {
 		call.Began = conn.opened
 	}

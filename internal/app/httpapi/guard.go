@@ -27,6 +27,15 @@ func (r *Refusal) write(w http.ResponseWriter) {
 // NoToken is an origin's answer to a request that lacks its token.
 var NoToken = &Refusal{http.StatusUnauthorized, "this needs the origin's token, as 'Authorization: Bearer TOKEN'"}
 
+// HeldToken is its answer while it cannot tell which of its tokens have been replaced.
+var HeldToken = &Refusal{http.StatusUnauthorized, "until its earlier peers have answered, this origin takes only the token that it prints at this start"}
+
+// Abandoned is the answer to a request whose sender has left while a guard kept it waiting.
+var Abandoned = &Refusal{http.StatusGone, "nothing was done: this request had to wait, and its sender gave up meanwhile"}
+
+// HasLeft reports whether the sender of a request is known to have hung up.
+func HasLeft(r *http.Request) bool { return r.Context().Err() != nil || hasHungUp(connOf(r).socket) }
+
 // TokenGuard admits whoever shows the origin's token.
 func TokenGuard(token string) Guard { return requireToken(token, NoToken) }
 

@@ -39,8 +39,9 @@ type Server struct {
 func New(listener net.Listener, guard Guard, status func() Status) *Server {
 	s := &Server{ServeMux: http.NewServeMux(), guard: guard, listener: listener}
 	s.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		refusal := guard(r) // first, since it may wait
 		now := status()
-		now.CanControl = guard(r) == nil
+		now.CanControl, now.TokenHeld = refusal == nil, refusal == HeldToken
 		WriteJSON(w, now)
 	})
 	s.Handle("GET /metrics", metricsHandler(status))
@@ -58,23 +59,31 @@ func (s *Server) SharedURL() string {
 // Guarded adds a route that only those whom the guard admits may use. Their bodies may take any time, as a source's does.
 func (s *Server) Guarded(pattern string, handler http.Handler) {
 	s.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		ctx := context.WithValue(r.Context(), arrivalKey{}, time.Now())
+		came := time.Now()
 		if refusal := s.guard(r); refusal != nil {
 			refusal.write(w)
 			return
 		}
 		http.NewResponseController(w).SetReadDeadline(time.Time{})
-		handler.ServeHTTP(w, r.WithContext(ctx))
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), admissionKey{}, admission{came, time.Since(came)})))
 	})
 }
 
-type arrivalKey struct{}
+// An admission says when a guarded request came, and how long the guard kept it waiting.
+type admission struct {
+	came   time.Time
+	waited time.Duration
+}
+
+type admissionKey struct{}
+
+func admissionOf(r *http.Request) admission {
+	a, _ := r.Context().Value(admissionKey{}).(admission)
+	return a
+}
 
 // ArrivalOf returns when a guarded request came. The guard may have kept it waiting since.
-func ArrivalOf(r *http.Request) time.Time {
-	at, _ := r.Context().Value(arrivalKey{}).(time.Time)
-	return at
-}
+func ArrivalOf(r *http.Request) time.Time { return admissionOf(r).came }
 
 // ErrNotSaved marks a control's error as the disk's fault, and not the request's.
 var ErrNotSaved = errors.New("it could not be saved")

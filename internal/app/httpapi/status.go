@@ -61,6 +61,7 @@ type Status struct {
 	Datagrams transport.Counters `json:"datagrams"`
 
 	CanControl bool             `json:"can_control"`
+	TokenHeld  bool             `json:"token_held,omitzero"`
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.

@@ -39,6 +39,7 @@ func (o *origin) attachDirector() error {
 		o.applying.Lock()
 		defer o.applying.Unlock()
 		o.applySecrets()
+		o.followOthersWord()
 		o.tellOfHold()
 		o.settleReopen(s)
 		return o.reopening.at

@@ -70,11 +70,11 @@ func (o *origin) reopens() bool {
 // settleReopen lets a --reopen that proves to be new take back any end from before the start. It then shares that the flag is used.
 func (o *origin) settleReopen(s peer.Status) {
 	r, pair := &o.reopening, s.Origin.Pair
-	// A copy that holds its secrets has yet to hear from those who would know the flag, however long that takes.
-	waits := time.Now().Before(r.waitFor) || !r.waitFor.IsZero() && o.hold.onCopy()
+	// While the gate is shut, the origin has yet to hear from those who would know the flag, however long that takes.
+	waits := time.Now().Before(r.waitFor) || o.hold.isShut()
 	// The director reads the log after this call, so the next one has what the peers have brought.
 	heard := r.heard
-	r.heard = r.at != 0 && r.seemsOwn && o.keep.HeardKnownPeers()
+	r.heard = r.at != 0 && r.seemsOwn && o.hold.isOpen() && o.keep.HeardKnownPeers()
 	switch set, want := o.director.Decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
 	case r.at == 0:
 		if set.Get(o.reopenFlagKey()).Value != want {

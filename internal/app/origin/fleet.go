@@ -37,7 +37,7 @@ func (o *origin) listServers() {
 	s := &o.servers
 	s.list, s.watch = fleet.NewList(), fleet.Watch{Health: o.Health}
 	door := fleet.NewDoor(fleet.DoorConfig{
-		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, Send: o.Socket.Write, Named: s.isNamed,
+		Broadcast: o.Link.Key, List: s.list, Pass: o.serverPass, HoldsPass: o.hold.isShut, Send: o.Socket.Write, Named: s.isNamed,
 	})
 	o.Socket.Divert(socket.Fleet, door.Receive)
 	o.Go(door.Run)

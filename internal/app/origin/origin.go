@@ -221,7 +221,7 @@ func (o *origin) makeRoot() (err error) {
 		})
 	})
 	o.small = o.newShrinker()
-	o.source = &source{small: o.small, health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
+	o.source = &source{small: o.small, health: o.Health, ended: o.record.ended, hasValidToken: o.hasValidToken, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
 	counts, reopen := newHLSCounts(o.record), o.reopens()
 	key := o.machineKey()
 	o.machine = key.Public().(ed25519.PublicKey)

@@ -2,12 +2,14 @@ package origin
 
 // An origin that holds its secrets prints a token of its own, so that the operator can reach the console meanwhile.
 // That token goes on working, also after a restart, until the operator next replaces the shared one.
+// During a later hold it is one more secret from the disk, and waits like the others.
 
 import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"umbra/internal/base/bounded"
@@ -45,6 +47,26 @@ func (o *origin) forgetOwnTokens() {
 func (o *origin) isOwnToken(token string) bool {
 	sum, replacedAt := sha256Of(token), o.secrets.key.Load().Chosen.Token
 	return slices.ContainsFunc(o.record.current().OwnTokens, func(t ownToken) bool { return t.SHA256 == sum && t.Made >= replacedAt })
+}
+
+// printedInHold returns runNote.Printed. Those of earlier starts count only by the note, which a rollback does not bring back.
+func (o *origin) printedInHold() string {
+	if o.hold.isOpen() {
+		return ""
+	}
+	var sums []string
+	own, earlier := sha256Of(o.hold.printedToken()), o.secrets.noted.Printed
+	for _, t := range o.record.current().OwnTokens {
+		if t.SHA256 == own || !o.hold.woken.Load() && strings.Contains(earlier, t.SHA256) {
+			sums = append(sums, t.SHA256)
+		}
+	}
+	return strings.Join(sums, " ")
+}
+
+// wasPrintedInHold reports whether a token is one that the operator needs to end the hold, and so works meanwhile.
+func (o *origin) wasPrintedInHold(token string) bool {
+	return strings.Contains(o.printedInHold(), sha256Of(token))
 }
 
 // shownToken is the token to give the operator.

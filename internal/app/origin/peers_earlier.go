@@ -12,15 +12,21 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
 )
 
 // maxKnownPeers is how many of its latest children and servers the record has.
 const maxKnownPeers = 256
 
+// children returns those of both pictures.
+func (o *origin) children(p peer.Status) []tree.ChildStatus {
+	return slices.Concat(p.Children, o.Peer.SmallStatus().Children)
+}
+
 // presentPeers returns a digest for each child, and for each server that checks in.
 func (o *origin) presentPeers(p peer.Status) (digests []string) {
-	for _, child := range p.Children {
+	for _, child := range o.children(p) {
 		digests = append(digests, digest(child.Peer.String()))
 	}
 	for _, server := range o.servers.list.Servers() {
@@ -36,7 +42,7 @@ func (o *origin) notePeers(_ context.Context, p peer.Status) {
 	present, record := o.presentPeers(p), o.record.current()
 	met := len(present) > 0 || p.Origin.Pair != nil && p.Origin.Pair.Other != nil || o.keep.Status().Keepers > 0
 	isNew := func(digest string) bool { return !slices.Contains(record.KnownPeers, digest) }
-	if !o.hold.on.Load() && (met && !record.HadPeers || slices.ContainsFunc(present, isNew)) {
+	if o.hold.isOpen() && (met && !record.HadPeers || slices.ContainsFunc(present, isNew)) {
 		absent := slices.DeleteFunc(slices.Clone(record.KnownPeers), func(digest string) bool { return slices.Contains(present, digest) })
 		known := append(present, absent...)
 		o.record.update(func(s *recordState) { s.HadPeers, s.KnownPeers = true, known[:min(len(known), maxKnownPeers)] })
@@ -84,14 +90,13 @@ func (o *origin) hearsEarlierPeer(patient bool) bool {
 	}
 	// A viewer or a server that has stayed on shows its newest slice. One of a run that the disk lacks only proves that disk old.
 	p := o.Peer.Status()
-	epoch := p.Origin.Played.Pos.Epoch()
+	epoch := p.Origin.ShownEpoch
 	ofOtherOrigin := (epoch%2 == 0) != o.isBackup // which may have taken over while this one was off
 	return epoch != 0 && (epoch <= h.heldAfter || ofOtherOrigin) || epoch <= h.lastEpoch && o.meetsKnownPeer(p)
 }
 
 func (o *origin) meetsKnownPeer(p peer.Status) bool {
-	known := o.record.current().KnownPeers
-	return slices.ContainsFunc(o.presentPeers(p), func(digest string) bool { return slices.Contains(known, digest) })
+	return slices.ContainsFunc(o.presentPeers(p), func(digest string) bool { return slices.Contains(o.hold.earlierPeers, digest) })
 }
 
 // lastEpoch returns the highest epoch that the record knows of.
@@ -110,7 +115,7 @@ func (o *origin) tellOfHold() {
 	set, key, value := o.director.Decisions(), holdKey(o.isBackup), heldAndWaiting
 	telescopes := o.heldTelescopes()
 	switch o.warnOfHeldTelescopes(telescopes); {
-	case !o.hold.waitsForOperator() && len(telescopes) == 0:
+	case o.hold.state() != held && len(telescopes) == 0:
 		value = ""
 	case !o.hold.copied && len(telescopes) == 0:
 		value = heldAfterRestart

@@ -73,8 +73,7 @@ type recordState struct {
 	// HeldAfterRestart says that nothing showed that disk to be a copy. HeldAfterEpoch is the last epoch that it knew of.
 	HeldAfterRestart bool   `json:"held_after_restart,omitzero"`
 	HeldAfterEpoch   uint32 `json:"held_after_epoch,omitzero"`
-	// HeldTelescopes are those whose keys nobody has confirmed, though the operator has confirmed the stream key.
-	HeldTelescopes []string `json:"held_telescopes,omitempty"`
+	telescopeHold
 	// HadPeers says that a viewer, a server, a keeper or the other origin has ever been connected.
 	HadPeers bool `json:"had_peers,omitzero"`
 	// KnownPeers has digests of the keys of the latest children and servers, by which a start knows them though they have restarted too.

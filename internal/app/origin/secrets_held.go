@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +30,8 @@ const (
 // replaced since. So they work for nobody, until peers or the operator have confirmed them.
 // A caller on this computer is no exception: it may be the end of a tunnel, or an encoder that has run on since the show was ended.
 type secretHold struct {
+	gate
+
 	// These six say what the start found. copied says that the folder has only the key, or is known to be a copy.
 	// afterBoot says that the computer has restarted since the last run, as it does from a snapshot.
 	copied, hadPeers, afterBoot bool
@@ -38,9 +39,9 @@ type secretHold struct {
 	lastEpoch, heldAfter uint32
 	// vouched says that the operator had ended the archive's wait for its keepers before this start, so it cannot tell when they have answered.
 	vouched bool
+	// earlierPeers is recordState.KnownPeers as the start found it. Whoever comes later knows no more than the disk.
+	earlierPeers []string
 
-	on              atomic.Bool
-	declared        atomic.Bool // the operator has been told, and the record says so
 	keepersAnswered atomic.Bool
 	// keptByOperator says that the hold was ended on the console, so peers may yet bring an older replacement.
 	keptByOperator atomic.Bool
@@ -50,16 +51,16 @@ type secretHold struct {
 	unsaved atomic.Bool
 
 	deciding sync.Mutex // held while the hold is declared or ended
-	// telescopes are those whose keys were held when the operator ended the hold. The peers' answer releases them too.
-	telescopes []string
+	// answerable, if the operator has ended the hold, returns the telescopes that the peers' answer releases.
+	answerable func() []string
 	// printed is the token that was made for this process, if any.
 	printed atomic.Value
 	// firstEvent is the one that has it.
 	firstEvent atomic.Pointer[daemon.Ready]
 
-	// told is closed once it is known which token the operator needs, and asked once callers need wait no longer.
-	told, asked    <-chan struct{}
-	tell, answered func()
+	// told is closed, by tell, once it is known which token the operator needs.
+	told <-chan struct{}
+	tell func()
 }
 
 func (h *secretHold) printedToken() string {
@@ -67,11 +68,8 @@ func (h *secretHold) printedToken() string {
 	return token
 }
 
-// waitsForOperator is false in the moments after a restart in which the peers have yet to answer.
-func (h *secretHold) waitsForOperator() bool { return h.on.Load() && h.declared.Load() }
-
 // onCopy reports whether the folder is a copy for which nobody has answered.
-func (h *secretHold) onCopy() bool { return h.copied && h.on.Load() && !h.woken.Load() }
+func (h *secretHold) onCopy() bool { return h.copied && h.isShut() && !h.woken.Load() }
 
 var secretsHeld = health.Warning{
 	Code: "secrets-held", Severity: health.Degraded,
@@ -101,7 +99,10 @@ func (o *origin) holdOldSecrets() {
 		h.hadPeers, h.heldAfter = true, last.HeldAfterEpoch // those who have come since know no more than this disk
 	}
 	h.afterBoot = o.secrets.noted.AfterBoot && !o.reseated
-	h.on.Store(!o.FreshKey)
+	h.earlierPeers = last.KnownPeers
+	if o.FreshKey {
+		h.move(peersAnswered)
+	}
 	// A token of the copy's may have leaked like its other secrets.
 	if !o.reseated && (archive.Restored(o.Dir.Path) || !archive.Begun(o.Dir.Path)) || o.secrets.key.Load().Chosen.Token != o.Key.Chosen.Token {
 		o.forgetOwnTokens()
@@ -120,13 +121,13 @@ func (o *origin) declareHold() {
 	h.deciding.Lock()
 	defer h.deciding.Unlock()
 	defer h.tell()
-	if h.on.Load() && !h.declared.Load() {
-		o.declare(!h.copied, h.heldAfter)
+	if h.state() == asking {
+		o.declare(nobodyAnswered, !h.copied, h.heldAfter)
 	}
 }
 
-// declare needs secretHold.deciding. It takes what the record is to say of the hold.
-func (o *origin) declare(afterRestart bool, afterEpoch uint32) {
+// declare needs secretHold.deciding. It takes the hold's cause, and what the record is to say of it.
+func (o *origin) declare(cause gateEvent, afterRestart bool, afterEpoch uint32) {
 	o.record.update(func(s *recordState) {
 		if !s.SecretsHeld || s.HeldSince.IsZero() {
 			s.HeldSince = o.Hooks.Wall(time.Now()).UTC()
@@ -134,7 +135,7 @@ func (o *origin) declare(afterRestart bool, afterEpoch uint32) {
 		s.SecretsHeld, s.HeldAfterRestart, s.HeldAfterEpoch = true, afterRestart, afterEpoch
 	})
 	o.makeOwnToken()
-	o.hold.declared.Store(true)
+	o.hold.move(cause)
 	o.Health.Raise(secretsHeld)
 }
 
@@ -159,24 +160,22 @@ func (o *origin) emitOnceTold(emit func(any)) (wrapped func(any), announced <-ch
 }
 
 // endHold lets callers in. Only the peers answer for the telescopes too.
-func (o *origin) endHold(byOperator bool) {
+func (o *origin) endHold(answer gateEvent) {
 	h := &o.hold
 	h.deciding.Lock()
 	defer h.deciding.Unlock()
-	if !byOperator && len(h.telescopes) > 0 {
-		o.releaseTelescopes(h.telescopes...)
-	}
-	if !h.on.Load() {
-		return
-	}
-	if byOperator {
+	switch {
+	case answer == peersAnswered && h.answerable != nil:
+		o.releaseTelescopes(h.answerable()...)
+		h.answerable = nil
+	case answer == operatorAnswered && h.isShut():
 		h.keptByOperator.Store(true)
-		h.telescopes = o.holdTelescopes()
-		o.warnOfHeldTelescopes(o.heldTelescopes())
+		o.holdTelescopes()
 	}
-	h.unsaved.Store(h.declared.Load())
-	h.on.Store(false)
-	h.answered()
+	if h.state() == held {
+		h.unsaved.Store(true)
+	}
+	h.move(answer)
 	h.tell()
 	o.Health.Clear(secretsHeld.Code)
 }
@@ -205,17 +204,17 @@ func (o *origin) confirmSecrets(ctx context.Context) error {
 	defer h.answered()
 	defer context.AfterFunc(ctx, func() { h.tell(); h.answered() })() // the loop may hang with the disk
 	defer time.AfterFunc(keepCallersFor, h.answered).Stop()
-	if !h.on.Load() && !h.keptByOperator.Load() {
+	if h.state() == confirmed {
 		return nil
 	}
-	var asking sync.WaitGroup
-	defer asking.Wait()
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	heldSince := o.record.current().HeldSince
-	asking.Go(func() { o.askKeepers(ctx, heldSince) })
+	calls.Go(func() { o.askKeepers(ctx, heldSince) })
 
-	for confirmed := false; !confirmed || h.unsaved.Load(); {
+	for heard := false; !heard || h.unsaved.Load(); {
 		poll, patient := answerPoll, time.Since(began) < askPeersFor
 		if time.Since(began) > keepCallersFor {
 			poll = releasePoll
@@ -223,9 +222,9 @@ func (o *origin) confirmSecrets(ctx context.Context) error {
 		if h.onCopy() && !h.vouched && o.keep.InformedBy().Keepers && !o.record.current().KeepersRead {
 			o.record.update(func(s *recordState) { s.KeepersRead = s.SecretsHeld })
 		}
-		if confirmed = confirmed || o.peersHaveConfirmed(patient); confirmed {
+		if heard = heard || o.peersHaveConfirmed(patient); heard {
 			o.catchUpBriefly(began)
-			o.endHold(false)
+			o.endHold(peersAnswered)
 		} else if !patient {
 			o.declareHold()
 		}
@@ -254,12 +253,6 @@ func (o *origin) catchUpBriefly(began time.Time) {
 	}
 }
 
-// bars reports whether the secrets on the disk are refused. Just after the start it waits, and they may change meanwhile.
-func (h *secretHold) bars() bool {
-	<-h.asked
-	return h.on.Load()
-}
-
 // awaitRelease reports whether a copy's hold is over. It is false only if ctx has ended.
 func (h *secretHold) awaitRelease(ctx context.Context) bool {
 	for h.onCopy() && wait.For(ctx, answerPoll) {
@@ -286,22 +279,10 @@ func (h *secretHold) skipWhileHeld(ctx context.Context, stream io.Reader) io.Rea
 	}
 }
 
-// guard admits a request to the controls.
-func (o *origin) guard(r *http.Request) *httpapi.Refusal {
-	token := httpapi.TokenOf(r)
-	isValid := func() bool { return httpapi.TokenGuard(o.secrets.current().Token)(r) == nil || o.isOwnToken(token) }
-	// A token from the disk waits until the peers have been asked, and may have been replaced by then.
-	// One that was printed since the hold began is no copy's, and the operator needs it to end the hold.
-	if isValid() && (o.isOwnToken(token) && (o.hold.waitsForOperator() || token == o.hold.printedToken()) || !o.hold.bars()) && isValid() {
-		return nil
-	}
-	return httpapi.NoToken
-}
-
 // routeVouching adds the controls by which the operator answers for what no peer can.
 func (o *origin) routeVouching() {
 	httpapi.Direct(o.Web, "keep-secrets", func(httpapi.Call, struct{}) error {
-		o.endHold(true)
+		o.endHold(operatorAnswered)
 		return o.saveEndOfHold()
 	})
 	httpapi.Direct(o.Web, "keep-telescope", o.keepTelescope)

@@ -29,11 +29,13 @@ type runNote struct {
 	LastEpoch uint32 `json:"last_epoch,omitzero"`
 	// AfterBoot says that the computer has restarted, and that nobody has confirmed the secrets since.
 	AfterBoot bool `json:"after_boot,omitzero"`
+	// Printed has the hashes of the tokens that were printed during a hold which is not over, with spaces between them.
+	Printed string `json:"printed,omitzero"`
 }
 
 func (o *origin) runNote() runNote {
 	s, earlier := o.record.current(), o.secrets.noted
-	return runNote{s.HadPeers || earlier.HadPeers, max(s.lastEpoch(), earlier.LastEpoch), o.hold.afterBoot && o.hold.on.Load()}
+	return runNote{s.HadPeers || earlier.HadPeers, max(s.lastEpoch(), earlier.LastEpoch), o.hold.afterBoot && o.hold.isShut(), o.printedInHold()}
 }
 
 // noteRun writes the note again if that has changed.

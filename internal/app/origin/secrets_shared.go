@@ -140,7 +140,7 @@ func (o *origin) applySecrets() {
 	}
 	if after.Token != before.Token {
 		o.source.hangUp()
-		if !o.hold.waitsForOperator() && !o.hold.keptByOperator.Swap(false) {
+		if o.hold.state() != held && !o.hold.keptByOperator.Swap(false) {
 			o.forgetOwnTokens()
 		}
 	}

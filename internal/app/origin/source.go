@@ -36,6 +36,9 @@ type source struct {
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
 	drops  dropReporter
 	small  *shrinker.Shrinker
+	// hasValidToken is asked before each chunk of a POST, since its token may have been replaced after it was let in.
+	hasValidToken func(*http.Request) bool
+
 	posted atomic.Bool             // the newest chunk came from a POST
 	lost   atomic.Int64            // the time.Duration of video that went missing on its way from the encoders, while it would have been on air
 	newest atomic.Pointer[arrival] // of the encoders' chunks
@@ -46,6 +49,7 @@ type source struct {
 	counted *slicer.Slicer // the one that acted when losses were last counted
 	late    int            // the slicer's count, when it was last looked at
 	heard   unit.Instant   // when onAir last wrote
+	latest  time.Time      // the arrival of the newest POST that has been on air
 }
 
 // arrival is when a chunk began to go on, and the earliest time at which it can have been made.
@@ -110,12 +114,14 @@ func (f *feed) begin(start func(*failover.Broadcaster, unit.Instant)) {
 		if f.replaced {
 			return
 		}
-		if old := f.onAir; old != nil && old != f {
-			if f.disconnect != nil && old.came.After(f.came) { // it was kept waiting, so its chunks are older than those on air
-				f.replaced = true
+		if f.disconnect != nil {
+			if f.replaced = f.latest.After(f.came); f.replaced { // it was kept waiting, so its chunks are older than some that have been on air
 				f.disconnect()
 				return
 			}
+			f.latest = f.came
+		}
+		if old := f.onAir; old != nil && old != f {
 			contested = now.Sub(f.heard) < postTimeout
 			if contested && f.disconnect == nil {
 				return
@@ -225,6 +231,7 @@ func (s *source) abort(node *failover.Broadcaster) {
 
 var (
 	errEnded    = errors.New("the broadcast has ended")
+	errOldToken = errors.New("the token has been replaced")
 	errTooLarge = fmt.Errorf("a chunk may have at most %d bytes", chunk.MaxSize)
 )
 
@@ -232,7 +239,7 @@ var (
 func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	f := s.newFeed(func() { http.NewResponseController(w).SetReadDeadline(time.Now()) })
 	f.came = httpapi.ArrivalOf(r)
-	err := f.copy(framing.NewReader(r.Body))
+	err := f.copy(framing.NewReader(r.Body), func() bool { return s.hasValidToken(r) })
 	code := http.StatusBadRequest
 	switch replaced := f.leave(); {
 	case replaced:
@@ -241,6 +248,8 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case err == errEnded:
 		code = http.StatusConflict
+	case err == errOldToken:
+		code = http.StatusUnauthorized
 	case err == errTooLarge || err == errSmallTooLarge:
 		code = http.StatusRequestEntityTooLarge
 	}
@@ -250,7 +259,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // copy passes bytes on as they come. It skips state and gap records, and small chunks that have a number, so one
 // broadcast's /played can feed another.
-func (f *feed) copy(in *framing.Reader) error {
+func (f *feed) copy(in *framing.Reader, mayPost func() bool) error {
 	buffer := make([]byte, readBytes)
 	var small postedSmall
 	for {
@@ -272,6 +281,8 @@ func (f *feed) copy(in *framing.Reader) error {
 			return errTooLarge
 		case f.ended():
 			return errEnded
+		case !mayPost():
+			return errOldToken
 		}
 		f.begin(func(node *failover.Broadcaster, now unit.Instant) { node.Feed.BeginChunk(now, true) })
 		for left := line.Size; ; {

@@ -37,25 +37,25 @@ type waking struct {
 
 // watchForWaking holds the secrets after such a leap, until an earlier peer or the operator answers for them.
 func (o *origin) watchForWaking(ctx context.Context) error {
-	var asking sync.WaitGroup
-	defer asking.Wait()
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	var w *waking
 	began := time.Now()
 	offset := func() time.Duration { return o.Hooks.Wall(time.Now()).Round(0).Sub(began.Round(0)) - time.Since(began) }
 	for last := offset(); wait.For(ctx, leapPoll); {
 		leap := offset() - last
-		if last += leap; leap >= leastLeap && !o.hold.on.Load() && o.record.current().HadPeers {
+		if last += leap; leap >= leastLeap && o.hold.isOpen() && o.record.current().HadPeers {
 			if w != nil {
 				w.stopAsking()
 			}
-			w = o.beginWaking(ctx, &asking)
+			w = o.beginWaking(ctx, &calls)
 		}
 		switch {
 		case w == nil:
 		case w.keeperAnswered.Load() || time.Since(w.at) >= peersShowIn && o.hasPeerAmong(w.known):
 			if w.stopAsking(); w.held {
 				o.catchUpBriefly(time.Now())
-				o.endHold(false)
+				o.endHold(peersAnswered)
 			}
 			w = nil
 		case !w.held && time.Since(w.at) >= peersShowIn:
@@ -70,10 +70,10 @@ func (o *origin) watchForWaking(ctx context.Context) error {
 	return nil
 }
 
-func (o *origin) beginWaking(ctx context.Context, asking *sync.WaitGroup) *waking {
+func (o *origin) beginWaking(ctx context.Context, calls *sync.WaitGroup) *waking {
 	ctx, stop := context.WithCancel(ctx)
 	w := &waking{at: time.Now(), known: o.record.current().KnownPeers, stopAsking: stop}
-	asking.Go(func() { w.keeperAnswered.Store(o.keep.AwaitKeeperOlderThan(ctx, leastLeap)) })
+	calls.Go(func() { w.keeperAnswered.Store(o.keep.AwaitKeeperOlderThan(ctx, leastLeap)) })
 	return w
 }
 
@@ -84,7 +84,7 @@ func (o *origin) hasPeerAmong(known []string) bool {
 		return true
 	}
 	isKnown := func(child tree.ChildStatus) bool { return slices.Contains(known, digest(child.Peer.String())) }
-	return p.Origin.Played.Pos.Epoch() <= o.record.current().lastEpoch() && slices.ContainsFunc(p.Children, isKnown)
+	return p.Origin.ShownEpoch <= o.record.current().lastEpoch() && slices.ContainsFunc(o.children(p), isKnown)
 }
 
 // holdAfterWaking also prints the origin's first lines again, with a token that works meanwhile.
@@ -93,9 +93,9 @@ func (o *origin) holdAfterWaking() {
 	h.deciding.Lock()
 	h.woken.Store(true)
 	h.unsaved.Store(false)
-	h.on.Store(true)
-	h.telescopes = nil // a copy's need more than one peer's word
-	o.declare(true, o.record.current().lastEpoch())
+	h.printed.Store("") // it is as old as the other secrets
+	h.answerable = nil // a copy's need more than one peer's word
+	o.declare(clockLeapt, true, o.record.current().lastEpoch())
 	h.deciding.Unlock()
 	ready, urls := *h.firstEvent.Load(), o.ingestURLs()
 	ready.RTMPURL, ready.SRTURL, ready.Telescopes = urls.RTMP, urls.SRT, urls.Telescopes

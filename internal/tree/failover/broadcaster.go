@@ -69,6 +69,8 @@ type Broadcaster struct {
 	// Feed takes the source's chunks.
 	Feed Feed
 
+	shownEpoch uint32 // see noteShown
+
 	cfg    BroadcasterConfig
 	env    tree.Env
 	random *rand.Rand
@@ -413,6 +415,7 @@ func (b *Broadcaster) Status(local unit.Instant) tree.Status {
 	}
 	s.EndUnsure = s.State == playout.Ended && b.endUnsure(now)
 	s.Origin.DroppedChunks += b.Feed.dropped
+	s.Origin.ShownEpoch = max(s.Origin.ShownEpoch, b.shownEpoch)
 	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
 	if b.viewer != nil {
 		s.Origin.Run, s.OriginNow = max(b.clock.run, 1), now

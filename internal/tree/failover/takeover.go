@@ -18,6 +18,7 @@ import (
 
 // noteSlice takes a verified slice's header.
 func (b *Broadcaster) noteSlice(now unit.Instant, h chunk.SliceHeader) {
+	b.noteShown(h)
 	b.evidence.noteSlice(now, h)
 	b.learnOfEnd(now, h)
 	// A higher run is a dead one if the other origin is here and does not act.
@@ -30,8 +31,16 @@ func (b *Broadcaster) noteSlice(now unit.Instant, h chunk.SliceHeader) {
 
 // shown takes the verified header of the newest slice of a peer that asks this node while it acts.
 func (b *Broadcaster) shown(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader) {
+	b.noteShown(h)
 	b.learnOfEnd(now, h)
 	b.askForNotes(now, from, h)
+}
+
+// noteShown keeps tree.OriginStatus.ShownEpoch across changes of role.
+func (b *Broadcaster) noteShown(h chunk.SliceHeader) {
+	if epoch := h.Pos.Epoch(); !slices.Contains(b.ending.own, epoch) {
+		b.shownEpoch = max(b.shownEpoch, epoch)
+	}
 }
 
 // askForNotes asks a peer for another run's notes, which may have decisions that this node has missed.

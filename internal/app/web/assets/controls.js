@@ -11,6 +11,7 @@ export const token = new Token("sessionStorage", () => (triedRun = undefined));
 /** The origin's run for which the token was last tried. @type {string | undefined} */
 let triedRun;
 let stoodBy = false;
+const HELD = "Until its earlier peers have answered, the origin takes only the token that it printed at this start.";
 
 /** Each telescope's addresses, as of the last unlock. @type {TelescopeAddresses[] | undefined} undefined while the page is locked */
 export let addresses;
@@ -91,7 +92,6 @@ export async function unlock() {
 
 /** @param {string} reason */
 function lock(reason) {
-  token.forget();
   addresses = undefined;
   show({ unlock: true, unlocked: false, directing: false, rate: false, phones: false });
   say("unlock-result", reason, "critical");
@@ -102,8 +102,16 @@ async function retryToken(run) {
   triedRun = run;
   const tried = token.value; // the address may bring another meanwhile
   try {
-    if (await token.try(tried)) await unlock();
-    else if (tried === token.value) lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
+    const verdict = await token.try(tried);
+    if (verdict === "right") return await unlock();
+    if (tried !== token.value) return;
+    if (verdict === "held") {
+      triedRun = undefined; // so the next status tries it again
+      lock(`${HELD} This page unlocks by itself if they confirm its token.`);
+    } else {
+      token.forget();
+      lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
+    }
   } catch (error) {
     triedRun = undefined;
     say("unlock-result", messageOf(error), "critical");
@@ -136,7 +144,9 @@ export function showControls(status) {
 }
 
 onSubmit("unlock", async () => {
-  if (!await token.try(find("token", HTMLInputElement).value)) throw new Error("That is not this origin's token. The origin prints it when it starts.");
+  const verdict = await token.try(find("token", HTMLInputElement).value);
+  if (verdict === "held") throw new Error(HELD);
+  if (verdict === "wrong") throw new Error("That is not this origin's token. The origin prints it when it starts.");
   await unlock();
   return "";
 });

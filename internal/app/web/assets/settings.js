@@ -33,7 +33,7 @@ let paused = false;
 const isZero = (text) => /^(?=.*0)[0.]+\s*[a-z/]*$/i.test(text);
 
 onSubmit("unlock", async () => {
-  if (!await token.try(find("token", HTMLInputElement).value)) throw new Error("That is not this umbra's secret address. It prints that when it starts.");
+  if (await token.try(find("token", HTMLInputElement).value) !== "right") throw new Error("That is not this umbra's secret address. It prints that when it starts.");
   return "";
 });
 

@@ -32,12 +32,19 @@ export class Token {
     remember(this.#storage, Token.#KEY, "");
   }
 
-  /** Asks umbra about a token, and keeps it if it is the right one. @param {string} text a token, or an address with one */
+  /**
+   * Asks umbra about a token, and keeps it if it is the right one. An origin that holds its secrets cannot tell yet.
+   * @param {string} text a token, or an address with one
+   * @returns {Promise<"right" | "wrong" | "held">}
+   */
   async try(text) {
     const token = tokenIn(text);
-    const accepted = /^[!-~]+$/.test(token) && !!(await request("/status", { token })).can_control;
-    if (accepted) remember(this.#storage, Token.#KEY, token);
-    return accepted;
+    if (!/^[!-~]+$/.test(token)) return "wrong";
+    // The answer may take seconds. A browser would have every other request for the same address wait for it.
+    /** @type {Status} */
+    const status = await request("/status?token", { token });
+    if (status.can_control) remember(this.#storage, Token.#KEY, token);
+    return status.can_control ? "right" : status.token_held ? "held" : "wrong";
   }
 
   // The token must not stay on a screen that may be shared.
@@ -48,8 +55,9 @@ export class Token {
     if (!this.value) remember(this.#storage, Token.#KEY, given);
     // Anybody can send a link with a wrong token, so only umbra's word replaces the one that is kept.
     while (this.value !== given) {
-      const accepted = await this.try(given).catch(() => new Promise((later) => setTimeout(later, RETRY_MS)));
-      if (accepted === false) return false;
+      const verdict = await this.try(given).catch(() => undefined);
+      if (verdict === "wrong") return false;
+      if (verdict !== "right") await new Promise((later) => setTimeout(later, RETRY_MS));
     }
     return true;
   }
