@@ -149,7 +149,7 @@ func (s *search) read(stream io.Reader, layers int) {
 	case isTar(start):
 		s.readTars(whole, layers-1)
 	default:
-		s.unopened = s.unopened || hasUnsearchableStart(start)
+		s.unopened = s.unopened || hasUnsearchableStart(start) || isDiskImage(start, whole)
 		if len(start) == headBytes && isText(text) {
 			s.readText(transform.NewReader(whole, decoder()))
 		} else if isProgram(start) {
