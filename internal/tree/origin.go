@@ -36,6 +36,7 @@ type Origin struct {
 	recovery recovery
 	gate     *admission.Gate
 	outdated outdatedPeers
+	misled   turnedAway // those with another broadcast's link
 	proofs   unit.Bucket
 	reached  bool
 	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
@@ -192,6 +193,8 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	case o.node.Quitting:
 	case m.Version != wire.Version:
 		o.answerOutdated(now, from, m)
+	case !m.IsFor(o.node.Broadcast): // it could verify nothing here, and its own origin may be at the link's next address
+		o.misled.note(now, from)
 	default:
 		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
 			o.onProof(now, from, m.Newest)
@@ -376,7 +379,7 @@ func (o *Origin) Status(now unit.Instant) Status {
 	} else if o.onAir() {
 		s.State = playout.Live
 	}
-	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now)}
+	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now), OtherLink: o.misled.recent(now)}
 	if o.Slicer != nil {
 		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
 	}

@@ -10,28 +10,36 @@ import (
 	"umbra/internal/tuning"
 )
 
-// maxOutdated bounds the programs of another version that the origin remembers.
-const maxOutdated = 8
+// maxTurnedAway bounds the programs of one kind that the origin remembers.
+const maxTurnedAway = 8
 
-// outdatedPeers are the last programs that asked in another version of the protocol.
-type outdatedPeers struct {
-	heard   []outdatedPeer
-	answers unit.Bucket
-}
+// turnedAway are the last programs that asked in vain, for one reason.
+type turnedAway []turnedAwayPeer
 
-type outdatedPeer struct {
+type turnedAwayPeer struct {
 	addr netip.AddrPort
 	at   unit.Instant
 }
 
+func (t *turnedAway) note(now unit.Instant, from netip.AddrPort) {
+	*t = slices.DeleteFunc(*t, func(peer turnedAwayPeer) bool { return peer.addr == from })
+	*t = bounded.Push(*t, turnedAwayPeer{from, now}, maxTurnedAway)
+}
+
 // recent returns those that may still be running.
-func (p *outdatedPeers) recent(now unit.Instant) (addrs []netip.AddrPort) {
-	for _, peer := range p.heard {
+func (t turnedAway) recent(now unit.Instant) (addrs []netip.AddrPort) {
+	for _, peer := range t {
 		if now.Sub(peer.at) < 2*tuning.MostQueueRetry {
 			addrs = append(addrs, peer.addr)
 		}
 	}
 	return addrs
+}
+
+// outdatedPeers are those that asked in another version of the protocol.
+type outdatedPeers struct {
+	turnedAway
+	answers unit.Bucket
 }
 
 // answerOutdated tells a program of another version to upgrade.
@@ -40,8 +48,7 @@ func (o *Origin) answerOutdated(now unit.Instant, from netip.AddrPort, m *wire.A
 	if !p.answers.Take(now, tuning.StrangerFloor, wire.SizeOf(answer), tuning.StrangerBurst) {
 		return
 	}
-	p.heard = slices.DeleteFunc(p.heard, func(peer outdatedPeer) bool { return peer.addr == from })
-	p.heard = bounded.Push(p.heard, outdatedPeer{from, now}, maxOutdated)
+	p.note(now, from)
 	answer.Sig = o.signer.Statement(wire.OutdatedDomain, answer.Signed())
 	o.node.Conns.SendPlain(now, from, answer)
 }

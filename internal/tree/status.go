@@ -98,6 +98,7 @@ type OriginStatus struct {
 	Quality       census.Quality
 	Spare         int              // viewers that it would still admit
 	Outdated      []netip.AddrPort // a few programs that have lately asked in another version of the protocol
+	OtherLink     []netip.AddrPort // a few that have lately asked with another broadcast's link
 	DroppedChunks int              // over the byte budget
 	Jumps         int              // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }

@@ -217,7 +217,7 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 	w.Health.RaiseIf(b.Present && onAir && !b.HasSource, health.Warning{
 		Code: "backup-no-source", Severity: health.Degraded,
 		Text:   "The origin that stands by gets no stream, so viewers would have no picture after a takeover.",
-		Advice: "Have the encoder send to both origins.",
+		Advice: "Have the encoder send to both origins. An origin takes RTMP from another computer only if it was started with --rtmp :1935, and that TCP port is open.",
 	})
 	w.Health.RaiseIf(b.Present && time.Since(w.outOfStep) > settleBackup, health.Warning{
 		Code: "backup-other-source", Severity: health.Notice,

@@ -3,6 +3,8 @@ package origin
 import (
 	"context"
 	"fmt"
+	"net/netip"
+	"path/filepath"
 	"time"
 
 	"umbra/internal/app/httpapi"
@@ -55,12 +57,33 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 		o.small.Look(standsBy, onSmall)
 		o.warnIfUnreached(!p.Origin.Reached && !o.hidden() && !standsBy && seconds >= unreachedSeconds)
 		o.Health.RaiseIf(len(p.Origin.Outdated) > 0, outdatedPrograms(p.Origin.Outdated))
+		o.warnOfOtherLink(p.Origin.OtherLink, p.Audience > 0)
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
 		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {
 			o.Health.RaiseFor(twoOrigins, alarmFor)
 		}
 		jumps = p.Origin.Jumps
 	}
+}
+
+// warnOfOtherLink tells an operator who may have started the origin in the wrong folder, and so begun a new broadcast.
+func (o *origin) warnOfOtherLink(callers []netip.AddrPort, hasAudience bool) {
+	const code = "other-link"
+	if len(callers) == 0 {
+		o.Health.Clear(code)
+		return
+	}
+	folder, _ := filepath.Abs(o.Dir.Path) // this fails only if the folder cannot be opened either
+	w := health.Warning{
+		Code: code, Severity: health.Degraded,
+		Text: fmt.Sprintf("Viewers or keepers are calling with the link of another broadcast, and get no picture here. This origin's link comes from the key in %s.", folder),
+		Advice: "If you have published another link, stop this origin, and start it with --data and the folder that has that link's origin.key. " +
+			"During a rehearsal, or just after one, nothing is wrong.",
+	}
+	if hasAudience {
+		w.Severity = health.Notice
+	}
+	o.Health.Raise(w)
 }
 
 // warnIfUnreached says that the link may not work. The origin cannot try its own port from outside, so a first visitor is the only proof.
