@@ -11,7 +11,6 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -150,12 +149,6 @@ func TestOnlyAnEarlierPeerReleasesTheTelescopesThatTheOperatorHasNotKept(t *test
 	}
 	earlier.startAgain()
 	eventually(t, "the earlier viewer to answer for it", func() bool { return !origin.heldKeys()["ship"] })
-}
-
-// keeperHas reports whether a keeper's catalogue has a text.
-func keeperHas(keeper *node, text string) bool {
-	logs, _ := filepath.Glob(filepath.Join(keeper.data, "archive/catalogue/*.log"))
-	return slices.ContainsFunc(logs, func(log string) bool { data, _ := os.ReadFile(log); return strings.Contains(string(data), text) })
 }
 
 func TestATelescopeThatAnOutdatedKeeperBringsAfterTheOperatorsWordIsHeld(t *testing.T) {

@@ -57,6 +57,7 @@ import (
 	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/identity"
+	"umbra/internal/tree/decision"
 	"umbra/internal/net/invite"
 )
 
@@ -104,6 +105,8 @@ type Config struct {
 	Standby bool
 	// Trusted are keepers of which one must have each item before the origin calls it archived.
 	Trusted []identity.Key
+	// Decisions, if set, returns an origin's. Without Trusted, it goes by the keepers that those name.
+	Decisions func() decision.Set
 	// RoomShort, if set, tells the origin whether the tree is short of room for viewers.
 	RoomShort func() bool
 	// Archived is called on the origin for each item, from many goroutines.

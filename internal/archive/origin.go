@@ -161,7 +161,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
-	r.Trusted = o.cfg.Trusted
+	r.Trusted, r.Decisions = o.cfg.Trusted, o.cfg.Decisions
 	o.serveSmall(r.Node)
 	r.RoomShort, r.Losses, r.Mux.TurnedAway = o.cfg.RoomShort, o.uncounted, o.TurnedAway
 	o.dutyMu.Lock()

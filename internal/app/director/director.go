@@ -179,9 +179,10 @@ func (d *Director) apply() {
 	// A flag seems new for as long as the record of its earlier use is on its way.
 	if d.AgreesWithOther() || informed && open && !log.Recovering && !otherIsPresent(s) {
 		d.Merge(overruledByFlags(d.Decisions())...)
-		numbers := draft{Set: d.Decisions()} // with no time, each is dated just after the one that it replaces
-		numbers.keepNumbers()
-		d.Merge(numbers.made...)
+		lacking := draft{Set: d.Decisions()} // with no time, each is dated just after the one that it replaces
+		lacking.keepNumbers()
+		lacking.keepTrusting(d.cfg.Flags.Trusted)
+		d.Merge(lacking.made...)
 	}
 	d.applyTelescopes()
 	d.showDisagreements(s.OriginNow)

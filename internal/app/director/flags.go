@@ -23,6 +23,7 @@ type Flags struct {
 	Upload     unit.Rate `json:"upload_flag_bps,omitempty"`
 	Telescopes []string  `json:"telescope_flags,omitempty"`
 	PhonesOff  bool      `json:"phones_off_flag,omitempty"`
+	Trusted    string    `json:"trusted_flag,omitempty"` // the value of decision.Trusted
 	Backup     bool      `json:"backup_flag,omitempty"`
 
 	// Expect and ExpectAt are as they were typed, and Open reads Expected from them.
@@ -34,7 +35,7 @@ type Flags struct {
 // values returns the decision that each flag stands for.
 func (f Flags) values() map[decision.Key]string {
 	values := map[decision.Key]string{titleKey: f.Title, startsKey: timedValue(f.StartsMS, ""), decision.Rate: decision.RateValue(f.Rate), phonesKey: phonesValue(f.PhonesOff)}
-	values[decision.Expected] = f.Expected.Value()
+	values[decision.Expected], values[decision.Trusted] = f.Expected.Value(), f.Trusted
 	for _, name := range f.Telescopes {
 		values[telescopeKey(name)] = strings.TrimSpace(name)
 	}
@@ -119,6 +120,13 @@ func recordFlags(set decision.Set, last *Flags, given Flags, now unit.Instant) (
 		}
 	}
 	return records
+}
+
+// keepTrusting decides on an origin's trusted keepers if no others are decided on. So trust ends only once neither origin names any.
+func (d *draft) keepTrusting(flag string) {
+	if stands := d.Get(decision.Trusted); flag != "" && (stands.Value == "" || stands.Basis != decision.Decided) {
+		d.put(decision.Trusted, flag)
+	}
 }
 
 // overruledByFlags returns a new decision for each that is older than a new flag, and says otherwise. Each is dated

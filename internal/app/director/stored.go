@@ -85,6 +85,9 @@ func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decisio
 	if first && given.PhonesOff || given.PhonesOff != last.PhonesOff {
 		d.put(phonesKey, phonesValue(given.PhonesOff))
 	}
+	if given.Trusted != last.Trusted {
+		d.put(decision.Trusted, given.Trusted)
+	}
 	if given.Expected != last.Expected {
 		d.put(decision.Expected, given.Expected.Value())
 	}

@@ -19,7 +19,7 @@ func (o *origin) loadDecisions() (err error) {
 	o.director, err = director.Open(director.Config{
 		Dir: o.Dir, Log: o.Log, Health: o.Health, Now: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()),
 		Flags: director.Flags{
-			Expect: o.cfg.Expect, ExpectAt: o.cfg.ExpectAt,
+			Expect: o.cfg.Expect, ExpectAt: o.cfg.ExpectAt, Trusted: decision.TrustedValue(o.cfg.TrustedKeepers),
 			Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, PhonesOff: o.cfg.PhonesOff, Backup: backup,
 		},
 		// A backup has the other origin to tell it everything.

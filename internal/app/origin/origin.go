@@ -189,7 +189,7 @@ func (o *origin) makeRoot() (err error) {
 		o.MapPort(own, o.mapped)
 	}
 	archiving.Standby, archiving.Guest = o.isBackup, o.sendersProtocol()
-	archiving.Trusted = o.cfg.TrustedKeepers
+	archiving.Trusted, archiving.Decisions = o.cfg.TrustedKeepers, o.director.Decisions
 	keep := archive.NewOrigin(archiving)
 	o.Archive, o.keep = keep, keep
 	keep.NoteEnd(o.director.Decisions().EndVersion())

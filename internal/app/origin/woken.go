@@ -94,7 +94,7 @@ func (o *origin) holdAfterWaking() {
 	h.woken.Store(true)
 	h.unsaved.Store(false)
 	h.printed.Store("") // it is as old as the other secrets
-	h.answerable = nil // a copy's need more than one peer's word
+	h.answerable = nil  // a copy's need more than one peer's word
 	o.declare(clockLeapt, true, o.record.current().lastEpoch())
 	h.deciding.Unlock()
 	ready, urls := *h.firstEvent.Load(), o.ingestURLs()

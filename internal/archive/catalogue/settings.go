@@ -137,6 +137,17 @@ func (c *Catalogue) FinalSettings() (records []File, _ error) {
 	return records, nil
 }
 
+// Decided returns the decision that stands for one key, or the zero Decision.
+func (c *Catalogue) Decided(key decision.Key) decision.Decision {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.records.settings[base64.RawURLEncoding.EncodeToString([]byte(key))]
+	if _, value, ok := archived.SettingIn(f.Name); ok {
+		return Setting{string(key), value, f.Seq}.Decided()
+	}
+	return decision.Decision{}
+}
+
 // Settings is that of the catalogue's Records.
 func (c *Catalogue) Settings() []Setting {
 	c.mu.Lock()

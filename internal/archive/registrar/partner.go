@@ -58,7 +58,7 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 		return false
 	}
 	r.remember(remembered{Paired: true})
-	r.inherited.keys.Store(&report.Trusted)
+	r.inherited.take(report.Trusted)
 	p := &r.partner
 	defer r.checkpointer.pair()
 	p.mu.Lock()
@@ -113,7 +113,8 @@ func (r *Registrar) standing() rpc.Report {
 
 func (r *Registrar) report() rpc.Report {
 	report := r.standing()
-	report.Trusted = r.Trusted[:min(len(r.Trusted), rpc.MaxReported)]
+	trusted := r.trusted()
+	report.Trusted = trusted[:min(len(trusted), rpc.MaxReported)]
 	report.Unarchived = r.stream.spool.ranges(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Besides.Missing = r.backlog.counts()

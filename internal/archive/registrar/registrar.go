@@ -23,6 +23,7 @@ import (
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
+	"umbra/internal/tree/decision"
 )
 
 const (
@@ -49,7 +50,9 @@ type Registrar struct {
 	// RoomShort, if set before Run, reports whether the tree is short of room for viewers.
 	RoomShort func() bool
 	// Trusted, if set before Run, are keepers of which one must acknowledge each shelf.
-	Trusted   []identity.Key
+	Trusted []identity.Key
+	// Decisions, if set before Run, returns the origin's, which may be ahead of the catalogue.
+	Decisions func() decision.Set
 	inherited inherited
 	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
 	Losses func() (lost, dropped int64)

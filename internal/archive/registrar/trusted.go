@@ -10,11 +10,12 @@ import (
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
+	"umbra/internal/tree/decision"
 )
 
 // Three addresses can be one person's, and nothing shows that. So the operator may name keepers that it trusts.
 // An item is then archived only once one of those is among the three hosts that its entry binds.
-// A backup that names none trusts those of the first origin, or a takeover would end that protection.
+// Which they are is a decision, so an origin that names none has them from the other or from the keepers. No takeover or replacement ends that protection.
 
 // The file is inheritedMagic, then a list of keys in CBOR.
 const (
@@ -23,10 +24,17 @@ const (
 	maxInheritedBytes = 16 << 10
 )
 
-// inherited is the other origin's trusted keepers, as last heard. The zero value is ready for use.
+// inherited is the other origin's trusted keepers, as last heard. They count while no decision is known. The zero value is ready for use.
 type inherited struct {
 	keys  atomic.Pointer[[]identity.Key]
 	saved []identity.Key // only for load and save, which take turns
+}
+
+// take passes over a report that names none, since that origin may have lost them with its disk.
+func (i *inherited) take(reported []identity.Key) {
+	if len(reported) > 0 {
+		i.keys.Store(&reported)
+	}
 }
 
 func (i *inherited) load(fsys disk.FS) error {
@@ -53,11 +61,19 @@ func (i *inherited) save(fsys disk.FS) {
 	}
 }
 
+// trusted reads the catalogue itself, since an origin that has lost its disk archives as soon as that is whole.
 func (r *Registrar) trusted() []identity.Key {
-	if inherited := r.inherited.keys.Load(); r.Standby && len(r.Trusted) == 0 && inherited != nil {
+	if len(r.Trusted) > 0 {
+		return r.Trusted
+	}
+	stands := r.Catalogue.Decided(decision.Trusted)
+	if r.Decisions != nil {
+		stands = slices.MaxFunc([]decision.Decision{stands, r.Decisions().Get(decision.Trusted)}, decision.Compare)
+	}
+	if inherited := r.inherited.keys.Load(); stands.Basis == 0 && inherited != nil {
 		return *inherited
 	}
-	return r.Trusted
+	return decision.TrustedIn(stands.Value)
 }
 
 // NeedsTrusted reports whether each item must be on a trusted keeper.
@@ -67,12 +83,13 @@ func (r *Registrar) trusts(k *placement.Keeper) bool { return slices.Contains(r.
 
 // TrustedKeepers returns those of the trusted keepers that are up, and that count as hosts.
 func (r *Registrar) TrustedKeepers() []*placement.Keeper {
-	if !r.NeedsTrusted() {
+	trusted := r.trusted()
+	if len(trusted) == 0 {
 		return nil
 	}
 	present, _ := r.View(nil)
 	return placement.Only(present, func(k *placement.Keeper) bool {
-		return r.trusts(k) && k.Machine != r.Machine && r.Network.Counts(k.Addr)
+		return slices.Contains(trusted, k.Key) && k.Machine != r.Machine && r.Network.Counts(k.Addr)
 	})
 }
 

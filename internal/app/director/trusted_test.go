@@ -1,0 +1,33 @@
+package director
+
+import (
+	"testing"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/tree/decision"
+)
+
+func TestOnlyAFlagThatIsTakenOutEndsTrust(t *testing.T) {
+	plain := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	trusting := plain
+	trusting.Trusted = "keeper"
+	decided := started(t, stored{}, trusting, someTime, true)
+	for name, c := range map[string]struct {
+		folder stored
+		other  string // the other origin's flag
+		want   string
+	}{
+		"the key alone":               {stored{}, "", "keeper"},
+		"a folder that never had it":  {stored{Flags: plain, Decisions: decided.All()}, "", "keeper"},
+		"the folder that had it":      {stored{Flags: trusting, Decisions: decided.All()}, "", ""},
+		"the other origin names some": {stored{Flags: trusting, Decisions: decided.All()}, "another", "another"},
+	} {
+		d := draft{Set: decided.Merge(started(t, c.folder, plain, someTime+1e9, false).All()...)}
+		for range 2 { // the second round must change nothing
+			d.Set = d.Merge(overruledByFlags(d.Set)...)
+			if d.keepTrusting(c.other); d.Get(decision.Trusted).Value != c.want || len(d.made) > 1 {
+				t.Errorf("%s: %q is trusted, after %d new decisions", name, d.Get(decision.Trusted).Value, len(d.made))
+			}
+		}
+	}
+}
