@@ -57,8 +57,8 @@ import (
 	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/identity"
-	"umbra/internal/tree/decision"
 	"umbra/internal/net/invite"
+	"umbra/internal/tree/decision"
 )
 
 // Folder is the archive's place in a data folder.
