@@ -24,7 +24,7 @@ import (
 const (
 	// The rest after a scan is scanRestFactor times as long as the scan took, but between rescan and longestRest.
 	// That leaves a watch time to see each file that stays for watchQuiet.
-	rescan, longestRest = 500 * time.Millisecond, 2 * time.Second
+	rescan, longestRest = 500 * time.Millisecond, time.Second
 	scanRestFactor      = 10
 	// maxRereads is how often a file may change under an unchanged size and time.
 	maxRereads = 3
@@ -207,6 +207,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	err = s.passes(ctx, debt)
 	stop()
 	reporter.Wait()
+	debt.reportUnfound()
 	defer debt.end(ctx, err != nil && !s.Watch)
 	return s.finish(ctx, err)
 }
@@ -220,16 +221,9 @@ func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 	if endLookout(); err != nil {
 		return err
 	}
-	for idleAt := -1; ; {
+	for {
 		request, due := s.beginLook()
 		files, pause := s.timedScan(due || !s.Watch)
-		if s.folders.changes == idleAt && !due { // so a large folder at rest costs no more than its scans
-			if s.endLook(request); !task.Sleep(ctx, pause) {
-				return ctx.Err()
-			}
-			continue
-		}
-		changes := s.folders.changes
 		s.reportGone(files)
 		s.forgetAllBut(files)
 		s.awaitNew(files)
@@ -239,9 +233,7 @@ func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 		s.stopAwaiting(files, left)
 		debt.takeUp(files)
 		s.endLook(request)
-		if idleAt = -1; s.Watch && len(left) == 0 && s.isIdle() {
-			idleAt = changes
-		}
+		s.noteArchived(files, left)
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
 			endLookout := s.lookOut(ctx, files, pause)
@@ -258,6 +250,7 @@ func (s *adder) passes(ctx context.Context, debt *debtReport) error {
 			pause = 0
 		} else if len(busy) > 0 {
 			s.waiting(busy[0])
+			pause = rescan
 		} else if !s.Watch {
 			return nil
 		}
@@ -272,13 +265,6 @@ func (s *adder) timedScan(thorough bool) (files []file, pause time.Duration) {
 	started := s.env.Now()
 	files = s.walkPaths(thorough)
 	return files, min(max(rescan, scanRestFactor*s.env.Since(started)), longestRest)
-}
-
-// isIdle reports whether a watch has nothing to do until its folders change.
-func (s *adder) isIdle() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.unfinished()+len(s.failed) == 0
 }
 
 func (s *adder) finish(ctx context.Context, err error) error {

@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ type debtReport struct {
 	// earlier are the unsettled jobs whose paths this one has. Each moves to takenUp once a scan has found the files that it had left.
 	earlier []unsettledJob
 	takenUp chan uint64
+	sought  bool // some scan has been searched for those files
 }
 
 func (s *adder) newDebtReport() *debtReport {
@@ -51,6 +53,7 @@ func (d *debtReport) takeUp(files []file) {
 	if len(d.earlier) == 0 {
 		return
 	}
+	d.sought = true
 	scan := indexScan(files)
 	for i, job := range d.earlier {
 		if d.earlier[i].Left = slices.DeleteFunc(job.Left, func(f owedFile) bool { return f.isIn(scan) }); len(d.earlier[i].Left) == 0 {
@@ -58,6 +61,18 @@ func (d *debtReport) takeUp(files []file) {
 		}
 	}
 	d.earlier = slices.DeleteFunc(d.earlier, func(job unsettledJob) bool { return len(job.Left) == 0 })
+}
+
+var errLeftByEarlier = errors.New("an earlier run had yet to archive it, and it has since been changed, moved or left out. " +
+	"'umbra archive close' waits until a run finds it as it was, or is given --give-up")
+
+// reportUnfound names the files for which earlier jobs still owe, though this one has been through their paths.
+func (d *debtReport) reportUnfound() {
+	for _, job := range d.earlier {
+		for i := 0; d.sought && i < len(job.Left); i++ {
+			d.emit(AddEvent{Event: "skipped", Item: d.item(string(job.Left[i].Name)), Error: errLeftByEarlier.Error()})
+		}
+	}
 }
 
 // run reports until ctx ends.

@@ -23,7 +23,7 @@ func (s *adder) lookOut(ctx context.Context, before []file, pause time.Duration)
 			if before, pause = s.timedScan(false); s.folders.changes == changes {
 				continue
 			}
-			earlier := indexScan(last).at
+			earlier := indexScan(slices.Concat(last, s.folders.touched)).at
 			s.reportGone(before)
 			for _, f := range before {
 				// A new mode or hard link does not make a new file.

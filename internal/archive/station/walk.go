@@ -16,7 +16,8 @@ import (
 // it, above all on a network share. So a watch examines the new files and those that have changed lately, and the others in turn.
 
 // revisitBudget is how long one scan of a watch spends on files that have stood unchanged. That is enough for all of a small folder.
-const revisitBudget = 200 * time.Millisecond
+// Where listing is slow, it spends a quarter of the time that the last scan took.
+const revisitBudget = 100 * time.Millisecond
 
 // entry is what the scans know of one name in a folder.
 type entry struct {
@@ -26,6 +27,8 @@ type entry struct {
 	children []*entry // sorted by base
 	sweep    int      // in which it was last examined
 	changed  time.Time
+	// archived says that the job is done with the file as it is, so scans leave it out.
+	archived bool
 	// missed is since when its folder has listed it, though it could not be found.
 	missed time.Time
 }
@@ -55,7 +58,10 @@ type folders struct {
 	// A sweep is as many scans as it takes to examine every file once.
 	sweep int
 	// changes rises whenever a scan finds something other than the last one did.
-	changes int
+	changes  int
+	took     time.Duration // by the last scan
+	archived map[file]bool // see noteArchived
+	touched  []file        // the archived files that the last scan found changed, as they were before
 }
 
 // walk is one scan.
@@ -74,16 +80,20 @@ type walk struct {
 	putOff      bool // some file's turn in this sweep has not come
 }
 
-// scan examines all the files at and below the paths. A path itself may be a symbolic
+// scan examines all the files at and below the paths, and returns those that a watch is not done with. A path itself may be a symbolic
 // link, but none below it is followed: it could lead to something private.
 func (s *adder) scan() []file { return s.walkPaths(true) }
 
 // walkPaths is a scan. Unless it is thorough, it gives most of a large folder's files as an earlier scan found them.
 func (s *adder) walkPaths(thorough bool) []file {
 	w := &walk{adder: s, own: s.ownFiles(), exclusions: s.exclusions(), began: s.env.Now(), thorough: thorough, budget: s.revisitFor}
+	if w.budget > 0 {
+		w.budget = max(w.budget, s.folders.took/4)
+	}
 	s.mu.Lock()
 	w.doubted, s.doubted = s.doubted, map[string]bool{}
 	s.mu.Unlock()
+	s.folders.touched = nil
 	roots := map[fileLocation]*entry{}
 	for _, w.typed = range s.Paths {
 		var err error
@@ -99,7 +109,8 @@ func (s *adder) walkPaths(thorough bool) []file {
 		w.examine(roots[key], w.root)
 		w.collect(roots[key])
 	}
-	if s.folders.roots = roots; !w.putOff {
+	s.folders.roots, s.folders.archived, s.folders.took = roots, nil, s.env.Since(w.began)
+	if !w.putOff {
 		s.folders.sweep++
 	}
 	s.mu.Lock()
@@ -113,7 +124,9 @@ func (s *adder) walkPaths(thorough bool) []file {
 func (w *walk) collect(e *entry) {
 	switch e.kind {
 	case addableName:
-		w.files = append(w.files, e.file)
+		if e.archived = e.archived || w.folders.archived[e.file]; !e.archived {
+			w.files = append(w.files, e.file)
+		}
 	case skippedName:
 		w.trouble(e.file.source(), "skipped", e.why)
 	case unreadableName:
@@ -152,6 +165,9 @@ func (w *walk) examine(e *entry, at string) {
 		e.children = nil
 	}
 	if e.kind != before.kind || e.file != before.file {
+		if e.archived {
+			e.archived, w.folders.touched = false, append(w.folders.touched, before.file)
+		}
 		w.folders.changes++
 		if w.folders.roots != nil { // the first scan finds everything new
 			e.changed = w.began
@@ -207,6 +223,9 @@ func (w *walk) judge(e *entry, at string) finding {
 		return is(failedName, catalogue.CheckName(name))
 	}
 	f := fileOf(name, at, info)
+	if e.archived && f == e.file {
+		return e.finding
+	}
 	if err = w.checkStart(f); isSecret(err) {
 		return is(passOver, err)
 	}
@@ -248,6 +267,29 @@ func (w *walk) list(folder *entry, at string) error {
 		}
 	}
 	return nil
+}
+
+// noteArchived has later scans of a watch leave out those of a scan's files that need nothing more, so that a round of its work does
+// not grow with the folder. It cannot if two paths give the same names, since files that share a name are judged together. No scan runs at the same time.
+func (s *adder) noteArchived(scan, left []file) {
+	bases := map[string]bool{}
+	for _, path := range s.Paths {
+		bases[filepath.Base(path)] = true
+	}
+	if !s.Watch || len(bases) < len(s.Paths) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.folders.archived = map[file]bool{}
+	for _, f := range scan {
+		if v, read := s.read[f]; read && s.reported[v] && s.troubles[f.source()] == "" {
+			s.folders.archived[f] = true
+		}
+	}
+	for _, f := range left {
+		delete(s.folders.archived, f)
+	}
 }
 
 // doubt has the next scan examine some files, which may no longer be as they were found.

@@ -17,7 +17,7 @@ import (
 	"umbra/internal/base/machine"
 )
 
-// quietWatch returns a watch of a folder whose frames it counts as archived. It has no time for files that have stood, as in a folder of millions.
+// quietWatch returns a watch of a folder of frames. It has no time for files that have stood, as in a folder of millions.
 func quietWatch(t *testing.T, frames int, emit func(AddEvent)) (s *adder, dir string) {
 	dir = t.TempDir()
 	for n := range frames {
@@ -57,6 +57,38 @@ func TestAWatchWithNoTimeForOldFilesStillFindsNewOnesAndFollowsThem(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAWatchIsDoneWithAnArchivedFileUntilItChanges(t *testing.T) {
+	s, dir := quietWatch(t, 2, func(AddEvent) {})
+	files := s.scan()
+	for _, f := range files {
+		s.read[f] = version{name: f.name}
+		s.reported[s.read[f]] = true
+	}
+	if s.noteArchived(files, files[1:]); !slices.Equal(s.scan(), files[1:]) {
+		t.Errorf("with one file left, a scan gives %v", s.scan())
+	}
+	if err := writeAt(dir+"/frame0", 0, 200); err != nil || !slices.Equal(sizes(s.scan()), []int64{200, 100}) {
+		t.Errorf("once the other is written over, a scan gives %v: %v", s.scan(), err)
+	}
+}
+
+func TestANewModeDoesNotMakeAnArchivedFileWaitWhileTheLineIsDown(t *testing.T) {
+	s, dir := quietWatch(t, 1, func(AddEvent) {})
+	time.Sleep(40 * time.Millisecond) // longer than one step of the clock for change times
+	synctest.Test(t, func(t *testing.T) {
+		s.revisitFor = revisitBudget
+		files := s.scan()
+		s.read[files[0]], s.reported[version{}] = version{}, true
+		s.noteArchived(files, nil)
+		end := s.lookOut(t.Context(), s.scan(), rescan)
+		err := os.Chmod(dir+"/frame0", 0o400)
+		time.Sleep(time.Minute)
+		if end(); err != nil || len(s.left) > 0 {
+			t.Errorf("%d files wait: %v", len(s.left), err)
+		}
+	})
 }
 
 func TestASlowScanDoesNotBlindAWatch(t *testing.T) {
@@ -139,5 +171,21 @@ func TestAJobAnswersForOneFromBeforeItsComputerRestarted(t *testing.T) {
 	before.unsettled.replace(3, unsettledJob{Folder: 3, Paths: []uint64{machine.LastingPathID(dir + "/other")}})
 	if earlier := s.newDebtReport().earlier; len(earlier) != 2 || earlier[1].Folder != 2 {
 		t.Errorf("it answers for %+v", earlier)
+	}
+}
+
+func TestAJobNamesWhatAnEarlierOneLeftAndItCannotFind(t *testing.T) {
+	var said []string
+	s, dir := quietWatch(t, 2, func(e AddEvent) { said = append(said, filepath.Base(e.Item)) })
+	s.awaitNew(s.scan())
+	killed := s.newDebtReport()
+	s.Watch = false
+	killed.job.Left = killed.owedFiles()
+	killed.unsettled.replace(killed.job.Folder, killed.job)
+	err := writeAt(dir+"/frame1", 0, 100)
+	later := s.newDebtReport()
+	later.takeUp(s.scan())
+	if later.reportUnfound(); err != nil || !slices.Equal(said, []string{"frame1"}) {
+		t.Errorf("it named %q: %v", said, err)
 	}
 }
