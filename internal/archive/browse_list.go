@@ -32,6 +32,12 @@ type listing struct {
 	pace  searchPace
 }
 
+// mayGrow reports whether an origin was archiving about when a search began.
+func mayGrow(c catalogue.Coverage, began time.Time) bool {
+	asOf := c.AsOf()
+	return !c.Closed && (c.Current || asOf != nil && began.Sub(*asOf) < replayLife)
+}
+
 // slowestPace is what one chunk's entry takes on a line of 0.3 Mbps.
 const slowestPace = 10 * time.Millisecond
 
@@ -62,7 +68,10 @@ func (l *listing) get(ctx context.Context, archive httpSource, life time.Duratio
 	list, err := l.recent.get(life+time.Duration(l.extra.Load()), func() (coveredList, error) {
 		started := time.Now()
 		found, err := client.Select(ctx, archive.Fetcher.Index, l.filter, nil)
-		extra := l.pace.note(len(found.Items), time.Since(started))
+		extra := time.Since(started)
+		if forLength := l.pace.note(len(found.Items), extra); mayGrow(found.Coverage, started) {
+			extra = forLength
+		}
 		if err == nil {
 			extra *= 5 // one that may be short is asked for again sooner
 		}
