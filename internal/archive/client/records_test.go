@@ -149,6 +149,6 @@ func TestTwoKeepersCanHideTheLastWithdrawalWhileTheShowGoesOn(t *testing.T) {
 		if items, coverage, err := ListCovered(t.Context(), l.reader(), catalogue.Filter{NoStream: true}); err == nil && !coverage.Unproven && len(items) == fewFiles {
 			seen = errors.New("the withdrawn file is listed, with no word of doubt")
 		}
-		knownbug.Open(t, "With the origin off, two dishonest keepers can hide a withdrawal that some of the show has followed, and the list does not say so.", seen)
+		knownbug.Open(t, "Two dishonest keepers can hide a withdrawal that some of the show has followed, and the list does not say so.", seen)
 	})
 }
