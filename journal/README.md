@@ -162,7 +162,7 @@ describes the product as it is today.
 - [The source says how old a chunk is](source-time.md)
 - [Two things that keepers must tell about strangers](strangers-and-keepers.md)
 - [Faults of the origin that have no complete fix](what-an-origin-cannot-know.md)
-- [An origin that hears no earlier peer waits for its operator](no-earlier-peer-no-secrets.md)
+- [An origin that hears no earlier peer waits for its operator](no-earlier-peer-no-secrets.md), and [one gate for the secrets on a disk](one-gate-for-secrets.md)
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
 - [Runs form a signed chain](chain-of-runs.md)

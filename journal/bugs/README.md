@@ -718,3 +718,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The Archive page and the keeper's page kept stale words](stale-words-on-archive-pages.md)
 - [The origin uploaded held seconds that its keepers still had](uploading-what-keepers-have.md)
 - [An older POST /source took over from a newer one](older-post-takes-over.md)
+- [A caller that had given up was let in after its wait](abandoned-caller-acts-after-its-wait.md)
+- [A console that was open through a restart threw its token away](console-drops-a-held-token.md)
+- [An origin that held its secrets took a replaced token that it had once printed](held-origin-takes-a-printed-token.md)
+- [After "Keep the old stream key", a removed telescope's key came back](newcomers-release-held-telescopes.md)
+- [A restarted origin refused the encoder though its viewers were there](viewers-end-no-hold.md)
+- [A held origin took a replaced pass, and its --reopen undid an end](pass-and-reopen-outside-the-hold.md)
+- [Replacing an origin ended --trusted-keeper](replacement-ends-trust.md)
+- [add published a station's key inside a plain image of a card](plain-disk-image-is-published.md)
+- [An origin in the wrong folder warned nobody](origin-in-the-wrong-folder.md)
+- [The recipe for two origins left the first one with no feed](backup-recipe-lacks-rtmp.md)
