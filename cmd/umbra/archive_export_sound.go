@@ -101,10 +101,10 @@ type soundFile struct {
 // soundLedger has what became of each file.
 type soundLedger struct{ written, leftOut []soundFile }
 
-// has reports whether a file's sound is in the export. Both origins archive a pause in which each has acted.
+// has reports whether a file's sound is in the export. Two origins can each archive the sound of one pause.
 func (l *soundLedger) has(file soundFile) bool {
 	return file.print != nil && slices.ContainsFunc(l.written, func(w soundFile) bool {
-		return time.Duration(w.Time-file.Time).Abs() <= feedsApart+soundSlack && w.print.Has(file.print)
+		return time.Duration(w.Time-file.Time).Abs() <= feedsApart && w.print.Has(file.print)
 	})
 }
 
@@ -114,6 +114,7 @@ func (p *picked) fill(mp4 *media.Export, in *pause, ledger *soundLedger) error {
 		return nil
 	}
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), in.sounds)
+	before := len(ledger.written)
 	for _, it := range in.sounds {
 		var data bytes.Buffer
 		if err := p.Fetcher.Copy(p.cmd.Context(), &data, it, leads); err != nil {
@@ -122,7 +123,8 @@ func (p *picked) fill(mp4 *media.Export, in *pause, ledger *soundLedger) error {
 		}
 		sound, err := media.ParseLoneSound(data.Bytes())
 		file, written := soundFile{it, sound.Print()}, false
-		if err == nil && in.left > 0 && sound.Length().Duration()-soundSlack <= in.left && !ledger.has(file) {
+		here := soundLedger{written: ledger.written[before:]} // equal sound in another pause was played again
+		if err == nil && in.left > 0 && sound.Length().Duration()-soundSlack <= in.left && !here.has(file) {
 			if written, err = mp4.AddSound(sound); err != nil {
 				return err
 			}
