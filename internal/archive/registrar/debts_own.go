@@ -60,8 +60,16 @@ func (r *Registrar) noteOwnDebt() {
 }
 
 // AddFile archives one file of at most store.MaxBytes from memory. It gives up once it has made no progress for the timeout.
+// An origin that stands by has the other sign it.
 func (r *Registrar) AddFile(ctx context.Context, telescope, name string, at time.Time, data []byte, timeout time.Duration) error {
 	depositor := r.Depositor(timeout)
+	registerHere := depositor.Register
+	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+		if other, _, inTouch := r.other(); inTouch && r.Mux.Standby.Load() {
+			return rpc.RegisterForOther.Call(ctx, r.Endpoint, other, *e)
+		}
+		return registerHere(ctx, e)
+	}
 	load := &upload.PendingShelf{Manifest: store.Describe(data), Read: upload.BytesSource(data)}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
@@ -72,4 +80,8 @@ func (r *Registrar) AddFile(ctx context.Context, telescope, name string, at time
 		return errors.New("the operator has withdrawn or replaced that file")
 	}
 	return err
+}
+
+func (r *Registrar) answerRegisterForOther(ctx context.Context, _ rpc.Contact, e catalogue.Entry) (rpc.RegisterReply, error) {
+	return r.Depositor(0).Register(ctx, &e)
 }

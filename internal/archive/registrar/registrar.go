@@ -103,8 +103,12 @@ type Registrar struct {
 // Open reads what is on disk. Chunks come through feed.
 func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(Archived)) (*Registrar, error) {
 	var err error
+	bare := cfg.FS
 	if cfg.FS, err = feed.open(ctx, cfg.FS); err != nil {
 		return nil, err
+	}
+	if err := feed.oweEarlierAside(bare); err != nil {
+		return nil, fmt.Errorf("marking the video that an earlier release has set aside: %w", err)
 	}
 	lostDisk, err := markLostDisk(cfg)
 	if err != nil {
@@ -156,6 +160,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.notClosedEarlier = hasMark(r.FS, notClosedFile)
 	r.grantsHeld.Store(hasMark(r.FS, grantsHeldFile))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
+	rpc.RegisterForOther.Handle(node.Mux, r.answerRegisterForOther)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
 	node.Added = r.unconfirmed.arrived
 	r.servePartner()

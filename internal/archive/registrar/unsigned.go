@@ -2,11 +2,14 @@ package registrar
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
 )
 
@@ -100,6 +103,34 @@ func (u *unsigned) noteOnDisk(names []string, handed int64) {
 			u.onDisk++
 		}
 	}
+}
+
+// oweEarlierAside gives owedSuffix to what the sixth release has set aside, since that did not note which of it may be part of the show.
+// Every later one has put its own word among the folder's debts. fsys must be able to rename.
+func (f *Feed) oweEarlierAside(fsys disk.FS) error {
+	var earlier debts
+	earlier.load(fsys) // without them, all of it may be owed
+	isOwn := func(d debt) bool { return d.Telescope == ownDebtor && d.Folder == f.Leftovers.Folder }
+	if f.Leftovers.Count == nil || slices.ContainsFunc(earlier.all(), isOwn) {
+		return nil
+	}
+	names, err := fsys.ReadDir(maybeOnAirDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if run, seq, isChunk := catalogue.ParseChunkName(name); isChunk && run == 0 && !f.unsigned.hasNamed(seq) {
+			err = errors.Join(err, fsys.Rename(maybeOnAirDir+"/"+name, maybeOnAirDir+"/"+name+owedSuffix), fsys.SyncDir(maybeOnAirDir))
+		}
+	}
+	return err
+}
+
+// hasNamed reports whether this run has given a file that number.
+func (u *unsigned) hasNamed(seq uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return int64(seq) > u.began && int64(seq) <= u.began+u.count
 }
 
 // owed counts the owed files of all runs, once the folder has been read.

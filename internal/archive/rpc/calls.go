@@ -119,6 +119,8 @@ var (
 	// ReportFull says that too few keepers would take a shelf, so that the operator is warned.
 	ReportFull = Method[FullReport, None]{63, smallMessage, smallMessage, 8, shortTimeout, 0}
 	Register   = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
+	// RegisterForOther is Register for an origin that stands by.
+	RegisterForOther = Method[catalogue.Entry, RegisterReply]{120, pageLimit, 2 * pageLimit, 8, time.Minute, 0}
 
 	// Confirm asks the origin for the end of all that has been archived until now. One of two origins must first ask
 	// others, and the request says for how long it may, up to MaxConfirmPatience.
