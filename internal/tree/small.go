@@ -93,7 +93,7 @@ func (r *SmallRoot) SetRate(rate unit.Rate) {
 	}
 }
 
-// steer decides afresh how much upload is kept for the small picture. The next bulletins of both trees ask for that.
+// steer decides afresh how much upload is kept for the small picture. The next bulletins of both trees ask for that, and name the same keepers.
 func (r *SmallRoot) steer(now unit.Instant) {
 	var kept wire.Kept
 	if r.full.small {
@@ -101,6 +101,7 @@ func (r *SmallRoot) steer(now unit.Instant) {
 		kept = r.reserve.Round(min(now.Sub(r.steeredAt), time.Second), r.full.counted(), r.own.counted())
 	}
 	r.own.kept, r.full.kept, r.steeredAt = kept, kept, now
+	r.own.SetKeepers(r.full.node.Position.Keepers)
 	r.full.node.Allot(&wire.SignedBulletin{Bulletin: wire.Bulletin{Run: r.full.run, Time: now}, Kept: kept})
 }
 

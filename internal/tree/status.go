@@ -52,6 +52,7 @@ type Status struct {
 	Notes      []byte           // the operator's, as a viewer last got them; not to be changed
 	EndUnsure  bool             // the state is Ended, but the show may be on air
 	Keepers    []netip.AddrPort // those that a bulletin last named
+	NoKeepers  bool             // bulletins have come, and have named none
 	Indoors    IndoorsStatus
 	Past       PastStatus
 	Origin     OriginStatus
@@ -115,14 +116,21 @@ func (s *OriginStatus) addPeople(now unit.Instant, full, small *census.Total) {
 	}
 }
 
+// Keepers returns the Keepers and NoKeepers of Status.
+func (r *relay) Keepers() (named []netip.AddrPort, none bool) {
+	named = slices.Clone(r.node.Position.Keepers)
+	return named, len(named) == 0 && r.node.Bulletins.Signed != nil
+}
+
 // status fills in what is common to all nodes.
 func (r *relay) status() Status {
 	n, self := &r.node, r.node.Conns.NAT.Self()
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
 		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.MostKept(),
-		Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
+		Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Counters: n.Counters,
 	}
+	s.Keepers, s.NoKeepers = r.Keepers()
 	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open
 		s.Reach = wire.Cone
 	}

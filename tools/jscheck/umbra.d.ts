@@ -21,6 +21,10 @@ interface Status {
   unanswered_s: number;
   /** Only from a node in the page: some that the origin has named. */
   keepers?: string[];
+  /** The broadcast has been heard, and has named no keeper. */
+  no_keepers?: boolean;
+  /** The number of peers that get the past from this one. */
+  past?: { children: number };
   parent: string;
   waiting_for?: "room" | "connection" | "source" | "download";
   origin_time_ms?: number;

@@ -34,6 +34,7 @@ type Status struct {
 	WaitS        float64        `json:"wait_s"`
 	WaitingFor   tree.WaitCause `json:"waiting_for,omitempty"`
 	UnansweredS  float64        `json:"unanswered_s"`
+	NoKeepers    bool           `json:"no_keepers,omitempty"`
 
 	Peer        identity.Name `json:"peer"`
 	Parent      string        `json:"parent"`
@@ -200,6 +201,7 @@ func StatusOf(p peer.Status) Status {
 		WaitS:        p.Wait.Seconds(),
 		WaitingFor:   p.WaitingFor,
 		UnansweredS:  p.Unanswered.Seconds(),
+		NoKeepers:    p.NoKeepers,
 		Peer:         p.Peer.Name,
 		Parent:       nameOf(p.Parent),
 		AlsoFrom:     namesOf(p.AlsoFrom),

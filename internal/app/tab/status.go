@@ -34,7 +34,7 @@ func (n *node) postStatus(now unit.Instant) {
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
 		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "small_parent": nameOf(n.viewer.SmallParent()), "also_from": alsoFrom, "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
 		"past":    object{"parent": nameOf(s.Past.Parent), "children": s.Past.Children, "lent": s.Past.Lent},
-		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers,
+		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers, "no_keepers": s.NoKeepers,
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{
 			"chunks": c.Chunks, "gaps": c.Gaps, "skips": c.Skips, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,

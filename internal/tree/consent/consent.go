@@ -4,6 +4,7 @@ package consent
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	lowCharge = 0.2
 	// questionStays is how long a question stays after room was last short, so that it does not vanish under a finger.
 	questionStays = 15 * time.Second
+	// placedWithin is how soon after a yes the page must learn its address. By a later one, the phone may have moved.
+	placedWithin = 10 * time.Second
 )
 
 // Connection is what a browser says about its network.
@@ -116,6 +119,7 @@ type Page struct {
 	Memory
 	connection Connection   // as last told
 	asksUntil  unit.Instant // zero unless the question is on the screen
+	placeBy    unit.Instant // zero unless a yes is waiting for its network
 	relayedOn  *line        // where the page was last allowed to relay, or nil
 }
 
@@ -129,7 +133,7 @@ func (f Facts) line() line { return line{f.Connection, NetworkOf(f.Address)} }
 
 // Answer takes the user's answer to the question, or a press of the button.
 func (p *Page) Answer(yes bool) {
-	p.asksUntil = 0
+	p.asksUntil, p.placeBy = 0, 0
 	if yes {
 		p.Memory = Memory{Agreed: true}
 	} else {
@@ -150,7 +154,7 @@ func (p *Page) Count(bytes int64) { p.Relayed += bytes }
 
 // Judge says what the page is to do. Call it whenever a fact may have changed, and after Answer.
 func (p *Page) Judge(now unit.Instant, f Facts) Verdict {
-	p.followNetwork(f)
+	p.followNetwork(now, f)
 	why := p.reason(f)
 	if why == "" && (p.relayedOn == nil || *p.relayedOn != f.line()) {
 		p.relayedOn = new(f.line())
@@ -174,8 +178,12 @@ func (p *Page) MayBeMetered(f Facts) bool {
 
 // followNetwork ends a yes when the phone moves to another network, which may be mobile data.
 // A browser that does not tell of the move still shows it by a new public address.
-func (p *Page) followNetwork(f Facts) {
+func (p *Page) followNetwork(now unit.Instant, f Facts) {
 	moved := p.connection != Untold && f.Connection != p.connection
+	if p.Agreed && !p.Network.IsValid() {
+		p.placeBy = cmp.Or(p.placeBy, now.Add(placedWithin))
+		moved = moved || now > p.placeBy
+	}
 	p.connection = f.Connection
 	if here := NetworkOf(f.Address); here.IsValid() && p.Agreed {
 		moved = moved || p.Network.IsValid() && p.Network != here

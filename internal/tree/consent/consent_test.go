@@ -85,6 +85,15 @@ func TestAYesHoldsOnlyWhereItWasGiven(t *testing.T) {
 	expect(t, "Wi-Fi has gone, and the address is stale", at(home), Verdict{Why: NeedsAnswer, Asks: true})
 }
 
+func TestAYesLapsesIfThePageCannotTellWhereItWasGiven(t *testing.T) {
+	for unconnected, want := range map[time.Duration]Verdict{3 * time.Second: {}, time.Minute: {Why: NeedsAnswer}} {
+		var p Page
+		p.Answer(true)
+		p.Judge(start, Facts{Device: iPhone})
+		expect(t, unconnected.String()+" with no address", p.Judge(start.Add(unconnected), Facts{Device: iPhone, Address: street}), want)
+	}
+}
+
 func TestItAsksAgainAfterItsAllowance(t *testing.T) {
 	var p Page
 	facts := Facts{Device: android, Address: home}

@@ -80,6 +80,19 @@ func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
 	v.Full.SetMaxUpload(now, v.config.MaxUpload)
 }
 
+// Status implements tree.Node. It is the full picture's, but either tree may have told of the keepers.
+func (v *Viewer) Status(now unit.Instant) tree.Status {
+	s := v.Full.Status(now)
+	if v.viewer != nil && (len(s.Keepers) == 0 || s.Parent.IsZero()) {
+		named, none := v.viewer.Keepers()
+		if len(named) > 0 {
+			s.Keepers = named
+		}
+		s.NoKeepers = len(s.Keepers) == 0 && (s.NoKeepers || none)
+	}
+	return s
+}
+
 // Played returns the newest chunk that was played in either picture, perhaps by an earlier process.
 func (v *Viewer) Played() uint64 { return v.screen.shown }
 

@@ -82,6 +82,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 	}
 	if b.Signed != before {
 		u.node.Allot(b.Signed)
+		u.node.SetKeepers(b.Signed.Keepers) // the signed time may be newer, and names none
 		u.node.Named = u.node.Uplink.Declared() && u.asker.IsAssigned()
 		u.followPair(b.Signed.Pair)
 		u.player.Refuse(b.Signed.Refused(), b.Signed.Time)
