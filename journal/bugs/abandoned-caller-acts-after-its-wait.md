@@ -11,7 +11,7 @@
 - A POST's token is checked again before each chunk. Before, one that was let in and stayed idle outlasted the replacement of its token. That was found by reading.
 - A control counts its wait at the guard towards its 3 s on every system. Only Linux did, by the kernel's time of arrival.
 
-RTMP, SRT and `umbra send` wait in the same place, and were read but not changed. They send no video until the origin has accepted them, and a session takes its input over only with a keyframe. So an abandoned one displaces nobody.
+RTMP, SRT and `umbra send` wait in the same place, and were not changed. They send no video until the origin has accepted them, and a session takes its input over only with a keyframe. So an abandoned one displaces nobody, as TestAnEncoderThatGivesUpWhileItIsKeptWaitingDisplacesNobody shows for the first two.
 An RTMP encoder that sent video without waiting for the answer would be an exception. None is known.
 
 **Tests.** TestACallerIsJudgedWhenItsWaitIsOver, TestAnOlderPostIsRefusedAfterANewerOneHasLeft and TestAPostThatWasLetInBeforeItsTokenWasReplacedIsRefused.
