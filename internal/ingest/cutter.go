@@ -78,8 +78,11 @@ func (c *cutter) picture(p shot) (overlap int) {
 	c.add(f, first, isBreak)
 	if first {
 		var follows media.Lineage
+		if !isBreak {
+			follows = c.lineage
+		}
 		if !f.IDR {
-			init, follows = nil, c.lineage
+			init = nil
 		}
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2

@@ -171,7 +171,7 @@ func (r *flvReader) videoConfig(data []byte) {
 }
 
 func (r *flvReader) videoFrames(dts, pts media.Ticks, data []byte) {
-	r.pace.start()
+	r.videoCame()
 	framed, err := media.Units(data, r.lengthSize)
 	if err != nil && hasStartCode(data) { // older encoders keep the start codes
 		framed = [][]byte{data}

@@ -1,17 +1,14 @@
 package ingest
 
 // The show can go on after an outage before the pictures of that outage have come, from the queue of an input in reserve.
-// They are then cut into seconds as a sender would cut them, and the archive judges them as it does a sender's.
+// So the switcher remembers the times for which the show has no picture, until the archive has taken one.
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"umbra/internal/base/bounded"
-	"umbra/internal/stream/media"
-	"umbra/internal/stream/sent"
 )
 
 const (
@@ -26,6 +23,13 @@ type hole struct {
 	from, to time.Time
 	// counted says that it is part of Ingest.Lost.
 	counted bool
+	// beforeStart says that it ends with this run's first picture. It is an outage only for an encoder that was running then.
+	beforeStart bool
+}
+
+// shares returns how much of a time lies in the hole. It is not positive if none does.
+func (h hole) shares(from, to time.Time) time.Duration {
+	return min(to.Sub(from), h.to.Sub(h.from), to.Sub(h.from), h.to.Sub(from))
 }
 
 // holes is safe for concurrent use.
@@ -40,82 +44,38 @@ func (h *holes) add(next hole) {
 	h.list = bounded.Push(h.list, next, maxHoles)
 }
 
-// fill reports whether pictures of a certain time belong in a hole: most of them, or a second's worth. It takes that time out of the hole,
-// and returns how much of it had been counted as lost.
-func (h *holes) fill(from, to time.Time) (fits bool, counted time.Duration) {
+// fits reports whether a GOP belongs in a hole: most of it, or a second's worth.
+func (h *holes) fits(g gop) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for i, old := range h.list {
-		shared := min(to.Sub(from), old.to.Sub(old.from), to.Sub(old.from), old.to.Sub(from))
-		if shared <= 0 || shared < min(to.Sub(from)/2, time.Second) {
+	from, to := g[0].made, g.end()
+	return slices.ContainsFunc(h.list, func(open hole) bool {
+		return open.shares(from, to) >= min(to.Sub(from)/2, time.Second) && (!open.beforeStart || g[0].wasRunning)
+	})
+}
+
+// fill takes a time out of the holes, once the archive has pictures for it. It returns how much of it had been counted as lost.
+func (h *holes) fill(from, to time.Time) (counted time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var left []hole
+	for _, old := range h.list {
+		shared := old.shares(from, to)
+		if shared <= 0 {
+			left = append(left, old)
 			continue
 		}
-		rest := []hole{{old.from, from, old.counted}, {to, old.to, old.counted}}
-		h.list = slices.Replace(h.list, i, i+1, slices.DeleteFunc(rest, func(r hole) bool { return !r.to.After(r.from) })...)
 		if old.counted {
-			counted = shared
+			counted += shared
 		}
-		return true, counted
+		before, after := old, old
+		before.to, after.from = from, to
+		for _, rest := range []hole{before, after} {
+			if rest.to.Sub(rest.from) >= leastGain { // less is only the jitter between two seconds' dates
+				left = append(left, rest)
+			}
+		}
 	}
-	return false, 0
-}
-
-// lateTape cuts one input's pictures for the holes into seconds. It is a Sink.
-type lateTape struct {
-	noSink
-	mu      sync.Mutex
-	cutter  cutter
-	second  sent.Second
-	data    []byte
-	doubt   time.Duration
-	counted media.Ticks // how much of the rest of the GOP is part of Ingest.Lost
-}
-
-func (t *lateTape) BeginChunk(st Start) {
-	t.second.Number++
-	t.second.Made, t.second.Lead, t.data, t.doubt = st.Made, st.Lead, nil, st.Unread
-}
-
-func (t *lateTape) Write(p []byte) { t.data = append(t.data, p...) }
-
-// fillHoles passes on those GOPs of an input in reserve for whose time the show has no picture.
-func (sw *switcher) fillHoles(in *input, gops []gop) {
-	t := &in.late
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, g := range gops {
-		first := g[0]
-		if sw.late == nil || !first.second.id.IsZero() { // a sender offers its own
-			return
-		}
-		fits, counted := sw.holes.fill(first.made, g.end())
-		if !fits {
-			t.second.Tape = 0
-			continue
-		}
-		t.counted = media.TicksOf(counted)
-		if t.second.Tape == 0 {
-			t.second = sent.Second{ID: sent.ID{Tape: rand.Uint64() | 1}, Telescope: in.name}
-			t.cutter = cutter{sink: t, closed: func(facts chunkFacts) { sw.passOnLate(t, facts) }}
-			g[0].isBreak = true
-		}
-		for _, s := range g {
-			t.cutter.picture(s)
-		}
-		t.cutter.close()
-	}
-}
-
-// passOnLate takes a second that is whole. One whose date is in doubt cannot be judged, so it is set aside.
-func (sw *switcher) passOnLate(t *lateTape, facts chunkFacts) {
-	if t.doubt >= leastHold && sw.cutOff != nil {
-		sw.cutOff(t.data)
-		return
-	}
-	s, pictures := t.second, media.PicturesOf(t.data)
-	s.Span, s.Pictures, s.Print = (facts.length - facts.interval).Duration(), pictures.Count, pictures.Print
-	s.Took = s.Span
-	regained := min(t.counted, facts.length)
-	t.counted -= regained
-	sw.late(s, t.data, func() { sw.lost.Add(-int64(regained)) })
+	h.list = left
+	return counted
 }

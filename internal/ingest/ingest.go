@@ -4,16 +4,16 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
-//	showingorder.go, picturetimes.go                   the times that it left out
+//	showingorder.go, picturetimes.go, strays.go        the times that it left out, or got wrong
 //	sender.go                                          in place of all those, the seconds of an `umbra send`
 //	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
-//	queue.go                                           how old they are when an encoder connects
+//	queue.go, queue_doubt.go, epoch.go                 how old they are when an encoder connects
 //	headstart.go                                       whether that wait grows
 //	recorder.go                                        how an `umbra send` has them wait on its disk instead
 //	losses.go, leftovers.go                            those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
-//	reserve.go, holes.go                               what the others keep, and which of that the show lacks
+//	reserve.go, holes.go, latetape.go                  what the others keep, and which of that the show lacks
 //	pulse.go                                           whether inputs stopped together
 //	schedule.go, anchor.go, cutter.go                  chunks, written to the Sink
 //	meter.go, advice.go                                what the operator is told about them
@@ -88,6 +88,8 @@ type Config struct {
 	// Late, if set, takes a second from an input in reserve, for whose time the show has no picture. It must not block.
 	// It calls archived if the archive takes the second, which then no longer counts as lost.
 	Late func(s sent.Second, chunk []byte, archived func())
+	// Epochs, if set, is what Ingest.Epochs returned in the last run.
+	Epochs Epochs
 	// Leftovers may be nil.
 	Leftovers Leftovers
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
@@ -104,6 +106,7 @@ type Ingest struct {
 	holds    func(telescope string) bool
 	health   *health.Set
 	rate     func() unit.Rate
+	epochs   Epochs // from the last run
 	switcher switcher
 
 	adding sync.Mutex // held while the list of inputs is changed
@@ -111,7 +114,7 @@ type Ingest struct {
 
 // New returns an Ingest with no encoder yet.
 func New(cfg Config) *Ingest {
-	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
+	in := &Ingest{health: cfg.Health, rate: cfg.Rate, epochs: cfg.Epochs}
 	sw := &in.switcher
 	sw.health, sw.log, sw.cutOff, sw.leftovers = cfg.Health, cfg.Log, cfg.CutOff, cfg.Leftovers
 	sw.late = cfg.Late

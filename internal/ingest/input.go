@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unicode"
+
+	"umbra/internal/stream/slicer"
 )
 
 // stallAfter is how long an encoder may send no picture before its open chunk is closed short, so
@@ -40,7 +42,11 @@ type input struct {
 	silent  atomic.Bool // see Ingest.FellSilent
 	reserve reserve
 	late    lateTape
-	pulse   pulse
+	// airedFor is set when it goes off air. It is how long after its last picture on air the next input's first was made.
+	airedFor atomic.Pointer[time.Duration]
+	// epoch is when its encoder's timestamps began, if that is known. It may be from an earlier run of the origin.
+	epoch atomic.Pointer[time.Time]
+	pulse pulse
 
 	lineMu sync.Mutex
 	line   []*session // those that have had a keyframe and have not finished, oldest first
@@ -60,6 +66,7 @@ type input struct {
 func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
 	i := &input{name: name, log: log, switcher: &in.switcher}
 	i.secret.Store(&key)
+	i.recall(in.epochs)
 	i.health = newInputHealth(in.health, func() bool { return in.switcher.onAir.Load() == i })
 	i.meter = &meter{declared: in.rate, health: i.health}
 	i.cutter = cutter{sink: noSink{}, closed: i.meter.chunk}
@@ -79,13 +86,15 @@ func (in *input) take(s shot) (overlap int) {
 	overlap = in.cutter.picture(s)
 	in.sending.Store(true)
 	in.silent.Store(false)
+	s.explained = in.explainDelay(s.delay, s.isBreak)
 	in.switcher.picture(in, s)
 	return overlap
 }
 
-// fail notes that the encoder has left or stalled.
+// fail notes that the encoder has left or stalled. The caller holds mu.
 func (in *input) fail() {
 	in.sending.Store(false)
+	in.explainDelay(slicer.Unexplained, true)
 	in.switcher.failOver(in)
 }
 
@@ -116,6 +125,7 @@ func (in *input) attach(s *session) {
 		in.health.RaiseFor(tookOver(s.source, old.source), eventShownFor)
 	}
 	in.current = s
+	in.airedFor.Store(nil)
 	in.stall = time.AfterFunc(stallAfter, func() { in.stalled(s) })
 	in.meter.begin(s.source)
 	in.log.Info("encoder connected", "protocol", s.source.protocol, "from", s.source.from)
@@ -137,6 +147,7 @@ func (in *input) detach() {
 	in.current.endSound()
 	in.cutter.close()
 	in.switcher.pause(in, false)
+	in.explainDelay(slicer.Unexplained, true)
 	if _, newest := in.reserve.last(); !newest.After(in.switcher.frontFor(in)) { // otherwise the show may yet need them
 		in.switcher.fillHoles(in, in.reserve.flush())
 	}
@@ -189,6 +200,7 @@ func (in *input) stalled(s *session) {
 // finish ends s, whose input ended with err, and returns the reason to give for that.
 func (in *input) finish(s *session, err error) error {
 	defer s.cancel()
+	s.strays.flush(s.mendedPicture)
 	s.release()
 	s.endLook(hungUp)
 	s.takeFrames(s.fields.flush())

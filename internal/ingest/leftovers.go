@@ -20,10 +20,11 @@ type Leftovers interface {
 	Unstash(name string)
 }
 
-// SoundSource says whose a file of sound is. Neither the sound nor the last picture before it came earlier than Since.
+// SoundSource says whose a file of sound is. Neither the sound nor the last picture before it came earlier than Since,
+// and the sound ends by Until. That input was on air for all of this time.
 type SoundSource struct {
-	Telescope string
-	Since     time.Time
+	Telescope    string
+	Since, Until time.Time
 }
 
 // BriefSound ends the name of a file with under a second. Any encoder that hangs leaves so much, since its sound runs a little ahead of its pictures.
@@ -45,20 +46,49 @@ func leftoverName(suffix string) string {
 	return time.Now().UTC().Format(leftoverTime) + suffix
 }
 
-// keepSound takes sound that no picture will carry, if its input has been on air. The caller holds in.mu.
+// keepSound takes sound that no picture will carry, if its input is on air. The caller holds in.mu.
 func (s *session) keepSound(frames []soundFrame) {
+	if s.soundIsOnAir() {
+		s.writeSound(frames)
+	}
+}
+
+// writeSound gives Leftovers the oldest of the sound that waits. The caller holds in.mu.
+func (s *session) writeSound(frames []soundFrame) {
 	leftovers := s.in.switcher.leftovers
-	if leftovers == nil || !s.wasOnAir || len(frames) == 0 {
+	if leftovers == nil || len(frames) == 0 {
 		return
 	}
-	suffix := ".aac"
-	if (&waitingSound{frames: frames}).length() < media.Second {
+	suffix, length := ".aac", (&waitingSound{frames: frames}).length()
+	if length < media.Second {
 		suffix = BriefSound
 	}
-	began := s.waiting.heardAt.Add(-max((&waitingSound{frames: frames}).length(), s.waiting.length()).Duration())
+	began := s.waiting.heardAt.Add(-max(length, s.waiting.length()).Duration())
 	since := slices.MinFunc([]time.Time{began, s.lastAt}, time.Time.Compare)
-	leftovers.Keep(began.UTC().Format(leftoverTime)+suffix, withHeaders(frames), SoundSource{s.in.name, since})
+	leftovers.Keep(began.UTC().Format(leftoverTime)+suffix, withHeaders(frames), SoundSource{s.in.name, since, s.waiting.heardAt})
 }
+
+// keepAiredSound acts if the input has gone off air since its last picture. The next one will stay in reserve, and so cannot carry
+// the sound that was on air meanwhile. Under a second is only what any cut takes. The caller holds in.mu.
+func (s *session) keepAiredSound() {
+	w, airedFor := &s.waiting, s.in.airedFor.Load()
+	if airedFor == nil || s.in.current != s {
+		return
+	}
+	s.in.airedFor.CompareAndSwap(airedFor, nil)
+	aired, length := 0, media.Ticks(0)
+	for ; aired < len(w.frames) && length < media.TicksOf(*airedFor); aired++ {
+		length += w.frames[aired].Length
+	}
+	if length >= media.Second {
+		s.writeSound(w.frames[:aired])
+		w.frames = w.frames[aired:]
+	}
+	s.unstashSound()
+}
+
+// soundIsOnAir reports whether the sound that waits is the show's. The caller holds in.mu.
+func (s *session) soundIsOnAir() bool { return s.pictures > 0 && s.in.switcher.onAir.Load() == s.in }
 
 func withHeaders(frames []soundFrame) (data []byte) {
 	for _, f := range frames {
@@ -70,7 +100,7 @@ func withHeaders(frames []soundFrame) (data []byte) {
 // stashSound saves the sound that waits for a late picture, a batch at a time. The caller holds in.mu.
 func (s *session) stashSound() {
 	w, leftovers := &s.waiting, s.in.switcher.leftovers
-	if leftovers == nil || !s.wasOnAir || len(w.frames)-w.stashed < stashedAtOnce || time.Since(s.lastAt) < stallAfter {
+	if leftovers == nil || !s.soundIsOnAir() || len(w.frames)-w.stashed < stashedAtOnce || time.Since(s.lastAt) < stallAfter {
 		return
 	}
 	if w.stashed == 0 {

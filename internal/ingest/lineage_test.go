@@ -34,3 +34,17 @@ func TestAPlayerGoesOnAtAnotherOriginOnlyWithTheSamePictures(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyframeChunkNamesThePicturesBeforeItUnlessItIsABreak(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.camera("a").film(t, 120, 60)
+		r.camera("b").film(t, 30, 60)
+		r.wantShape("BpKpB")
+		c := r.contents()
+		if want := c[1].Follows.After(c[1].Video...); c[2].Preceded != want || want == 0 || c[0].Preceded != 0 || c[4].Preceded != 0 {
+			t.Errorf("the keyframes name %v, %v and %v, and the second comes after %v", c[0].Preceded, c[2].Preceded, c[4].Preceded, want)
+		}
+		r.finish(r.current, nil)
+	})
+}

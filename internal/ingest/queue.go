@@ -2,9 +2,10 @@ package ingest
 
 // An encoder may connect with a queue: pictures that it made while its line was down, or while it probed its input.
 // A picture is at least as old as the video that has arrived behind it. So a new connection's frames are parsed as they arrive,
-// and are dated only once its queue has drained. Where that cannot be awaited, they carry the doubt (journal/encoder-queues.md).
+// and are dated only once its queue has drained. Where that cannot be awaited, queue_doubt.go takes over (journal/encoder-queues.md).
 
 import (
+	"cmp"
 	"time"
 
 	"umbra/internal/stream/elementary"
@@ -60,6 +61,10 @@ type queue struct {
 	wasRunning bool
 	// followsHeld says that it has found an older encoder being held back.
 	followsHeld bool
+	// firstSound is the timestamp of its first sound, if that came before its first picture.
+	firstSound elementary.Stamp
+	// videoAt is when bytes of video last came. restedSince is when the ones before did, if the encoder rested in between.
+	videoAt, restedSince time.Time
 
 	// The frames wait here until the look is over.
 	frames   []func()
@@ -77,6 +82,12 @@ type queue struct {
 	level time.Duration
 	// beganCalm says that it came in about real time when the look ended.
 	beganCalm bool
+	// undrained says that the look ended while the encoder still seemed to have more.
+	undrained bool
+	// known says that an earlier connection of the encoder dates its pictures, however long its queue is.
+	known bool
+	// lateAt is when a picture last came later than its date explains.
+	lateAt time.Time
 	// settled says that no more of a queue is expected.
 	settled bool
 }
@@ -98,21 +109,33 @@ const (
 	outwaited // or it has sent all that there is room for
 )
 
-// queuedPicture is what the queue says of the picture that is being taken in.
-type queuedPicture struct {
-	// latest is when it was made at the latest. It is zero unless the picture waited for its date.
-	latest time.Time
-	// doubt is how much sooner it may have been made than that, or else than it arrived.
-	doubt time.Duration
-	// behind is how much newer video has arrived already.
-	behind time.Duration
+// videoCame is called before each piece of video is parsed.
+func (s *session) videoCame() {
+	s.pace.start()
+	q, at := &s.queue, s.bytes.came.at
+	if q.restedSince = (time.Time{}); at.Sub(q.videoAt) >= leastRest {
+		q.restedSince = q.videoAt
+	}
+	q.videoAt = at
+}
+
+// soundCame takes the timestamp of each frame of sound.
+func (q *queue) soundCame(stamp elementary.Stamp) {
+	if !q.firstSound.Known {
+		q.firstSound = stamp
+	}
 }
 
 // lookAt takes each picture as it is parsed, and has it taken in at once or when the look is over.
 func (s *session) lookAt(p heldPicture) {
 	q, at := &s.queue, s.bytes.came.at
 	if !q.over && q.lead.began.IsZero() {
-		q.wasRunning = s.reconnects && (s.firstStamp()+p.stamp.DTS).Duration() > s.source.firstStampWithin()
+		first := p.stamp.DTS
+		if q.firstSound.Known {
+			first = min(first, q.firstSound.PTS) // a recording's picture may begin later than its sound
+		}
+		at = cmp.Or(q.restedSince, at) // the first picture is known to be whole only when the second begins
+		q.wasRunning = s.reconnects && (s.firstStamp()+first).Duration() > s.source.firstStampWithin()
 		q.followsHeld = !s.leavesHolding() && s.in.holdsAny()
 		if at.IsZero() || !q.followsHeld && (s.recording || s.leavesHolding() && !q.wasRunning) {
 			s.endLook(notLookedAt)
@@ -125,9 +148,6 @@ func (s *session) lookAt(p heldPicture) {
 		}
 		q.lead.add(at, p.stamp, q.longestStep())
 		q.arrivals.add(at, q.lead.video-before, size)
-		if q.over && (at.Sub(q.lead.rise.grewAt) >= levelFor || q.keepsOwnPace()) {
-			s.settleQueue()
-		}
 	}
 	lead := q.lead
 	s.afterLook(func() {
@@ -162,12 +182,18 @@ func (q *queue) longestStep() time.Duration {
 
 // isCalm reports whether the lead got as far in the second half of calmFor as in the first, and no further.
 // One that falls is no proof, since a new connection starts slowly on a long path. Nor is one that recovers from a stall.
+// A line with little to spare gains too little in that time. So an encoder that has run before must stay level for twice calmFor,
+// unless the sizes of its pictures show that they did not wait for the line.
 func (q *queue) isCalm() bool {
 	newest, risenFor := q.pictures[len(q.pictures)-1], calmFor/2
 	if q.lead.most > leastHold {
 		risenFor = calmFor
 	}
-	if newest.at.Sub(q.lead.began) < calmFor || newest.at.Sub(q.lead.rise.grewAt) < risenFor {
+	level := newest.at.Sub(q.lead.rise.grewAt)
+	if newest.at.Sub(q.lead.began) < calmFor || level < risenFor {
+		return false
+	}
+	if pacer := q.pacer(); q.wasRunning && (pacer == pacedByBytes || pacer == pacerUnknown && level < 2*calmFor) {
 		return false
 	}
 	i, halves, least := len(q.pictures)-1, [2]time.Duration{}, newest.lead
@@ -181,6 +207,14 @@ func (q *queue) isCalm() bool {
 		}
 	}
 	return (halves[0]-halves[1]).Abs() <= leastGain && q.lead.most-halves[0] <= 2*leastGain && halves[0]-least < calmFor-leastGain
+}
+
+// pacer says what has lately decided when the connection's pictures came.
+func (q *queue) pacer() pacer {
+	if len(q.arrivals) == 0 || q.arrivals.span() < calmFor {
+		return pacerUnknown
+	}
+	return q.arrivals.pacer()
 }
 
 // lookOn ends the look if it has lasted long enough, and otherwise has itself called when it may have.
@@ -235,11 +269,12 @@ func (s *session) endLook(why lookEnd) {
 	q.over, q.found = true, q.lead.most
 	q.ahead = q.followsHeld && why != drained && (why == hungUp || q.found > maxAhead)
 	// What keeps gaining in a pipe is a file or a fast camera, unless it shows that a line feeds the pipe.
-	hasLine := s.reconnects || why == outwaited && len(q.arrivals) > 0 && q.arrivals.span() >= calmFor && q.arrivals.pacer() == pacedByBytes
+	hasLine := s.reconnects || why == outwaited && q.pacer() == pacedByBytes
 	isFile := !q.wasRunning && (why == hungUp || q.found > maxQueued || why == outwaited && !hasLine) || s.recording
 	q.beganCalm = why == drained
 	q.dated = why == drained || !q.ahead && !isFile && (q.found <= leastHold || q.wasRunning && q.found <= maxQueued)
-	if q.settled = why == notLookedAt || why == hungUp || !hasLine || isFile; isFile {
+	q.undrained = q.wasRunning && why != drained && !q.ahead && q.seemsUndrained()
+	if q.settled = why == notLookedAt || why == hungUp && !q.undrained || !hasLine || isFile; isFile {
 		q.found = 0
 	}
 	if why != outwaited {
@@ -263,47 +298,6 @@ func (s *session) endLook(why lookEnd) {
 	s.parsed.takeOver(state)
 	s.bytes.came, q.replaying = came, false
 	s.unstash()
-}
-
-// settleQueue is called once the lead has stayed level. If that ends a queue whose pictures are being held, they are let catch up.
-func (s *session) settleQueue() {
-	q := &s.queue
-	if q.mayHaveMore() && q.lead.most > maxAhead+harmlessHold && s.turn.held.Load() && !q.ahead && s.bytes.came.unread == 0 {
-		s.pace.due = s.pace.due.Add(-time.Since(s.bytes.came.at))
-	}
-	q.settled = true
-}
-
-// keepsOwnPace reports whether a source that gains a little is a camera with a fast clock, whose pictures come as they are made.
-// A queue comes as fast as the line carries it, and so small pictures sooner than large ones. If all are of one size, nothing tells
-// the two apart. An encoder whose very first picture came at that pace is then taken for a camera.
-func (q *queue) keepsOwnPace() bool {
-	if !q.beganCalm || q.mayHaveMore() || q.arrivals.span() < lookFor {
-		return false
-	}
-	pacer := q.arrivals.pacer()
-	return pacer == pacedByTimestamps || pacer == pacerUnknown && !q.wasRunning
-}
-
-// mayHaveMore reports whether an unknown part of the queue is still with the encoder.
-func (q *queue) mayHaveMore() bool { return !q.settled && q.lead.most-q.level > leastHold }
-
-// says takes the lead at a picture.
-func (q *queue) says(at lead) (p queuedPicture) {
-	known, possible := max(0, at.now), q.found
-	if q.dated {
-		known = max(known, q.found)
-	}
-	if q.mayHaveMore() {
-		possible = max(possible, maxQueued)
-	} else if !q.replaying {
-		return p
-	}
-	p.doubt = max(0, possible-known)
-	if q.dated && q.replaying {
-		p.latest, p.behind = q.lead.began.Add(at.video-q.found), q.lead.video-at.video
-	}
-	return p
 }
 
 // parsed is what the parser has found that bears on the next frame to be taken in.

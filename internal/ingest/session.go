@@ -49,6 +49,7 @@ type session struct {
 	sets     elementary.ParameterSets
 	settings media.Settings // in effect
 	init     []byte         // settings' initialisation segment
+	strays   strayStamps
 	fields   fieldPairer
 	order    showingOrder
 	times    pictureTimes
@@ -140,11 +141,15 @@ func contain(read func() error) (err error) {
 
 // picture takes one access unit, which has a slice, with times on the encoder's clock.
 func (s *session) picture(stamp elementary.Stamp, units [][]byte) {
+	s.strays.add(heldPicture{stamp, units}, s.mendedPicture)
+}
+
+func (s *session) mendedPicture(p heldPicture) {
 	if s.holding {
-		s.hold(heldPicture{stamp, units})
+		s.hold(p)
 		return
 	}
-	s.lookAt(heldPicture{stamp, units})
+	s.lookAt(p)
 }
 
 func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) {
@@ -262,6 +267,7 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	} else if err := s.ctx.Err(); err != nil {
 		return s.cutOff(f, err)
 	}
+	s.keepAiredSound()
 	now := s.takenAt(early)
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
@@ -271,16 +277,20 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	if !s.queued.latest.IsZero() {
 		came, latest = s.bytes.came.at, s.queued.latest
 	}
-	if in.current != s && s.queue.wasRunning && !in.undated && in.clock.goesOn(latest, own.DTS) {
-		s.queue.settled, s.queued.doubt = true, 0 // its last connection dates all of its queue
+	if in.current != s && s.goesOn(latest, own.DTS) {
+		s.queue.known, s.queued.doubt = true, 0
 	}
 	in.undated = s.queued.doubt > 0
 	made, resumes := in.clock.date(came, latest, own, in.current != s, s.takeRest())
 	delay := in.clock.delay(came, resumes)
-	if s.queued.behind > 0 && delay == slicer.Unexplained {
+	if delay == slicer.Unexplained && s.waitedInQueue(latest.Sub(made)) {
 		delay = slicer.InTransit
 	}
 	burst := in.clock.rhythm.period()
+	unseenQueue := s.noteLateness(made, burst)
+	if f.IDR {
+		s.noteEpoch()
+	}
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
 	}
@@ -330,7 +340,8 @@ func (s *session) place(f media.Frame, early time.Duration, isIDR, newSettings, 
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost, last: s.ended,
-		made: made.Add(-s.repairWait), held: held, unread: unread, delay: delay, behind: s.queued.behind, doubt: in.clock.drift + held + unread, burst: burst,
+		made: made.Add(-s.repairWait), held: held, unread: unread, delay: delay, behind: s.queued.behind, doubt: in.clock.drift + held + unread + unseenQueue, burst: burst,
+		came: came.Add(-s.repairWait), wasRunning: s.queue.wasRunning,
 		usualDelay: s.exposure().Duration() + s.repairWait,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {

@@ -67,7 +67,7 @@ func (s *session) release() {
 	held := s.held
 	s.holding, s.held = false, nil
 	for _, p := range held {
-		s.picture(p.stamp, p.units)
+		s.lookAt(p)
 	}
 	s.unstash()
 }
@@ -106,12 +106,14 @@ func (s *session) sound(stamp elementary.Stamp, data []byte) {
 	}
 	f := media.Frame{DTS: s.soundClock.next(s.audio, stamp.PTS, stamp.Known), Length: s.audio.Span(1), Data: data}
 	sound := soundFrame{f, s.audio}
+	s.queue.soundCame(stamp)
 	s.afterLook(func() { s.addWaiting(sound) })
 }
 
 func (s *session) addWaiting(f soundFrame) {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
+	s.keepAiredSound()
 	w := &s.waiting
 	if len(w.frames) == maxWaitingSound {
 		s.keepSound(w.frames[:spilledSound])
@@ -158,7 +160,7 @@ func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 // endSound passes on the sound that came after the session's last picture. The caller holds in.mu.
 func (s *session) endSound() {
 	defer s.unstashSound()
-	if s.unaired > 0 {
+	if s.keepAiredSound(); s.unaired > 0 {
 		return // it follows pictures that were cut off
 	}
 	var sound []media.Frame

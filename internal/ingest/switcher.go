@@ -32,6 +32,10 @@ type shot struct {
 	queued     bool        // it is a keyframe that may be from a backlog
 	lost       media.Ticks // how much video was lost on the way just before it
 	second     secondPart
+	// These serve to judge a picture for a hole. explained is set if its delay is Unexplained.
+	came       time.Time
+	explained  *explanation
+	wasRunning bool // its encoder had run before it connected
 }
 
 // opens reports whether an input can go on air at this shot: it is a keyframe, and not one within a sender's second.
@@ -150,6 +154,7 @@ func (sw *switcher) cutTo(in *input) bool {
 	} else if !chosen && sw.chunks.Load() > 0 {
 		sw.health.RaiseFor(failedOver(old.label(), in.label()), eventShownFor)
 	}
+	old.airedFor.Store(new(first.made.Sub(sw.lastMade)))
 	old.health.withdraw()
 	sw.log.Info("on air", "input", in.label())
 
@@ -166,8 +171,10 @@ func (sw *switcher) write(s shot) {
 	s.frame.DTS += sw.shift
 	s.sound = media.Shifted(s.sound, sw.shift)
 	sw.lost.Add(int64(s.lost))
-	if covered := sw.covered.Load(); covered != nil && s.delay != slicer.AtSource && s.made.Sub(*covered) > leastHole-stallAfter {
-		sw.holes.add(hole{sw.lastMade, s.made, s.lost > 0})
+	if covered := sw.covered.Load(); covered == nil {
+		sw.holes.add(hole{from: s.made.Add(-maxQueued), to: s.made, beforeStart: true})
+	} else if s.delay != slicer.AtSource && s.made.Sub(*covered) > leastHole-stallAfter {
+		sw.holes.add(hole{from: sw.lastMade, to: s.made, counted: s.lost > 0})
 		for _, in := range *sw.inputs.Load() {
 			if !in.sending.Load() { // any other offers its own with its next picture
 				sw.fillHoles(in, in.reserve.flush())
@@ -228,5 +235,9 @@ func (sw *switcher) failOver(failed *input) {
 		if in != nil && in.sending.Load() && sw.mayStandIn(in, failed) && sw.cutTo(in) {
 			return
 		}
+	}
+	// Those that have stalled already may have shared the outage. They forget that if they must connect anew.
+	if slices.ContainsFunc(inputs, func(in *input) bool { return in != failed && in.pulse.stoppedWith(&failed.pulse) }) {
+		sw.blameless.Store(failed)
 	}
 }

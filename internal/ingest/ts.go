@@ -107,7 +107,7 @@ type tsVideo struct {
 }
 
 func (v *tsVideo) Write(data []byte) {
-	v.session.pace.start()
+	v.session.videoCame()
 	v.grew = true
 	v.Pictures.Write(data)
 }

@@ -37,10 +37,12 @@ func (o *origin) ingestURLs() ingestURLs {
 
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
+	epochs := o.savedEpochs()
 	o.ingest = ingest.New(ingest.Config{
 		Sink: o.source.newFeed(nil), CutOff: o.setAsideCutOff, Leftovers: o.leftovers, Key: o.secrets.current().StreamKey, Bars: o.hold.bars, Holds: o.holdsTelescope, Rate: o.director.Rate, Health: o.Health, Log: o.Log,
-		Late: o.offerQueued(),
+		Late: o.offerQueued(), Epochs: epochs,
 	})
+	o.keepEpochs(epochs)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.ingest.SetPaired(p.Origin.Pair != nil) })
 	if !strings.EqualFold(o.cfg.RTMP, Off) {
 		listener, err := o.BindTCP(rtmpPort, o.cfg.RTMP)

@@ -63,7 +63,7 @@ func (l *ownLeftovers) Keep(name string, data []byte, of ingest.SoundSource) {
 	if last := l.origin.source.newest.Load(); last != nil && last.made.Before(from) {
 		from = last.made // the encoder may be late
 	}
-	l.KeepSound(leftovers.Sound{Name: name, Telescope: of.Telescope, From: unit.Instant(from.Sub(l.began)), To: unit.Instant(time.Since(l.began))}, data)
+	l.KeepSound(leftovers.Sound{Name: name, Telescope: of.Telescope, From: unit.Instant(from.Sub(l.began)), To: unit.Instant(of.Until.Sub(l.began))}, data)
 }
 
 // Stash implements ingest.Leftovers.
@@ -102,7 +102,7 @@ func (l *ownLeftovers) deliver() {
 func (l *ownLeftovers) offer(s leftovers.Sound, read func() []byte) sent.Fate {
 	sound := sent.Sound{Name: s.Name, Telescope: s.Telescope, From: l.began.Add(time.Duration(s.From)), To: l.began.Add(time.Duration(s.To))}
 	if !s.OnAir {
-		return l.sounds.FateOfSound(sound) // the next offer adds it, once the disk has that verdict
+		return l.sounds.FateOfAiredSound(sound) // the next offer adds it, once the disk has that verdict
 	}
 	if fate := l.sounds.Progress(sound); fate != sent.Wanted {
 		return fate

@@ -153,13 +153,14 @@ func (s *Slicer) fellBehind(whole []byte) bool {
 }
 
 // discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one,
-// or because it was held back.
+// or because it was held back, or may have waited on the encoder's side.
 // It also counts the seconds of sound from before its picture that were on air.
 func (s *Slicer) discard(span time.Duration) {
 	a, st := &s.airtime, s.start
 	off := a.all()
 	heldFromAir := func(wait time.Duration) bool { return wait >= chunkTime && !off.Touch(st.Made.Add(-wait), span) }
-	if st.MaybeLater > 0 && !off.Touch(st.Made.Add(-st.MaybeLater), span) || heldFromAir(st.Held) || heldFromAir(st.Held+st.Unread) {
+	cameOnAir := st.Unread >= chunkTime && !off.Touch(s.beganAt.Add(-st.Held), span)
+	if st.MaybeLater > 0 && !off.Touch(st.Made.Add(-st.MaybeLater), span) || heldFromAir(st.Held) || heldFromAir(st.Held+st.Unread) || cameOnAir {
 		a.lost++
 	}
 	if st.Delay == AtSource {

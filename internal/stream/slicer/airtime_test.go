@@ -218,3 +218,17 @@ func TestAChunkThatFallsBehindAcrossTheEndWaitsForItsExplanation(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatOnlyMayHaveWaitedSinceATimeOffAirIsNeverDroppedUncounted(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	r.End(r.now)
+	r.wait(2 * time.Minute)
+	r.Reopen()
+	r.wait(2 * time.Second)
+	r.Begin(r.now, Start{Keyframe: true, Made: r.now, Unread: time.Minute})
+	r.Write(r.now, []byte{1})
+	r.EndChunk(r.now)
+	if lost, _ := r.TakeLost(); lost != 1 || len(r.kept()) > 0 {
+		t.Errorf("%v are kept, and %d count as lost", r.kept(), lost)
+	}
+}
