@@ -213,10 +213,51 @@ func TestDataOfTheSixthReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
 	need(t, "ffmpeg")
 	opensOpenAndClosed(t, "release-6", 9450)
-	// All were killed while half of the show waited for a keeper. Each of these folders has that half.
+	opensOwing(t, "release-6", 9450)
+}
+
+// This release added leftovers, and trusted keepers that a backup takes over.
+func TestDataOfTheSeventhReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	opensOpenAndClosed(t, "release-7", 9460)
+	opensOwing(t, "release-7", 9460)
+	trusting := func(t *testing.T) (r release, link string) {
+		r = unpackRelease(t, "release-7", 9460)
+		r.dir = r.path("trusting")
+		link = r.identity("backup").Link
+		r.start("keeper2", "keep", link, "--keep", "1GB")
+		r.start("keeper3", "keep", link, "--keep", "1GB")
+		return r, link
+	}
+	t.Run("sound that had no picture", func(t *testing.T) {
+		r, link := trusting(t)
+		left, _ := filepath.Glob(r.path("origin/not-archived/*.aac"))
+		sound, err := os.ReadFile(left[0])
+		must(t, err)
+		r.start("keeper1", "keep", link, "--keep", "1GB")
+		r.start("origin", "origin", "--rtmp", "off", "--trusted-keeper", r.said("trusted"))
+		eventually(t, "the sound to be archived", func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(r.items("ls", link))), func(item storedItem) bool {
+				return item.SHA256 == fmt.Sprintf("%x", sha256.Sum256(sound))
+			})
+		})
+	})
+	t.Run("the backup's trusted keeper", func(t *testing.T) {
+		r, link := trusting(t)
+		startKeeper(t, link)
+		backup := startOrigin(t, "--data", r.path("backup"), "--listen", "127.0.0.1:9467", "--backup", r.identity("origin").Link)
+		eventually(t, "the backup to wait for the trusted keeper, which is off", func() bool {
+			return strings.Contains(backup.stderr.String(), "archive-no-trusted-keeper")
+		})
+	})
+}
+
+// opensOwing opens a broadcast in which all were killed while half of the show waited for a keeper. Each origin's folder has that half.
+func opensOwing(t *testing.T, name string, basePort int) {
 	for _, holder := range []string{"origin", "backup"} {
 		t.Run("seconds that wait at the "+holder, func(t *testing.T) {
-			r := unpackRelease(t, "release-6", 9450)
+			r := unpackRelease(t, name, basePort)
 			r.dir = r.path("owing")
 			r.deliversWhatWaited(holder)
 		})
