@@ -76,3 +76,24 @@ func TestTheArchivePageWordsItsEndAndItsOfferByTheAnswer(t *testing.T) {
 	answer("current: false, may_be_short: true")
 	eventually(t, "the offer to go", func() bool { return !offersAll() })
 }
+
+// shortAtFirst is a script that has the page's lists be in doubt until the test says otherwise.
+const shortAtFirst = `{ const real = fetch;
+	window.fetch = async (url, ...rest) => {
+		const answer = await real(url, ...rest);
+		return String(url).startsWith("/archive/items") && !self.isWhole && answer.ok ? Response.json({...await answer.json(), current: false, may_be_short: true}) : answer;
+	} }`
+
+func TestTheArchivePageKeepsItsOfferOfTheReplayUpToDate(t *testing.T) {
+	t.Parallel()
+	origin, viewer := startArchiving(t)
+	publishClock(t, origin.RTMPURL)
+	viewer.waitReplay(3)
+	p := openPrepared(t, viewer.HTTP+"/browse", shortAtFirst)
+	p.waitText("show-detail", "Too few keepers answer")
+	eval[bool](p, "self.isWhole = true")
+	p.waitText("show-as-of", originConfirms)
+	p.waitTextGone("show-detail", "Too few keepers answer")
+	earlier := p.text("show-detail")
+	eventually(t, "the show's length to grow", func() bool { return p.text("show-detail") != earlier })
+}

@@ -85,3 +85,19 @@ func TestThoseWhoWatchTheReplayPassItOnWithTheOriginGone(t *testing.T) {
 		t.Errorf("the page warns %q", warnings)
 	}
 }
+
+// The page passes the past on to those who go back.
+func TestAPageKeepsItsNoticeAndItsSwitchAfterTheEnd(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	p := openPage(t, serveSite(t, origin.Link).HTTP)
+	p.waitFresh("opening the page")
+	origin.control("end", "", http.StatusNoContent)
+	p.waitText("state", "Ended")
+	if !eval[bool](p, `document.getElementById("relaying-switch").checkVisibility()`) {
+		t.Fatal("the page may still upload, and has no switch for that")
+	}
+	p.click("#relaying-switch")
+	p.waitText("relaying-notice", "to nobody")
+}

@@ -11,6 +11,7 @@ import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
 import { showPhones } from "./phones.js";
 import { showRate } from "./rate.js";
+import { hearsNobody } from "./reach.js";
 import { showServers } from "./servers.js";
 import { showSenders } from "./senders.js";
 import { showTelescopes } from "./telescopes.js";
@@ -99,6 +100,7 @@ function describeTotals(origin) {
 function describeTree(status) {
   if (!status) return "Not known.";
   if (status.backup && !status.backup.acting) return "The other origin is the top of the tree.";
+  if (hearsNobody(status)) return "Nobody is connected, and the other origin does not answer. Viewers may be watching there.";
   if (!status.children.length && status.origin?.small) return "Nobody has the full picture.";
   if (!status.children.length) return status.state === "ended" ? "Nobody is connected." : "Nobody is connected. Share the link.";
   return `The origin feeds ${plural(status.children.length, "computer")} with the full picture. A ring is a hop, a ray reaches as deep as its branch, ` +
@@ -163,7 +165,8 @@ function showLink(link) {
 
 followStatus((status) => {
   say("state", ...describe(status));
-  showWarnings(status);
+  // An origin that hears nobody cannot know that it still runs the show.
+  showWarnings(status && { warnings: status.warnings.filter(({ code }) => code !== "took-over" || !hearsNobody(status)) });
   showAudience(status);
   showEncoder(status);
   showBackup(status);

@@ -1,12 +1,13 @@
 // The console's part of the programme: the title, the countdown, announcements and markers.
 
-import { messageOf, request } from "./api.js";
+import { messageOf } from "./api.js";
 import { control, Editor, isStale, needsConfirming } from "./controls.js";
 import { fill, find, make, show, write } from "./dom.js";
 import { showExpecting } from "./expecting.js";
 import { utc } from "./format.js";
 import { answer, confirmed, onSubmit, preset } from "./forms.js";
 import { showNow } from "./origin-clock.js";
+import { whoSeesIt } from "./reach.js";
 
 const [title, starts, announcement, markName] = ["title", "starts", "announce-text", "mark-name"].map((id) => find(id, HTMLInputElement));
 
@@ -36,35 +37,13 @@ function markerRow({ name, time_ms }, action) {
   return make("li", {}, make("span", {}, `${utc(time_ms).slice(11)} ${name}`), button);
 }
 
-/** An origin that runs is heard several times in this many seconds. */
-const HEARD_WITHIN_S = 0.5;
-
-/**
- * Says who has the decision that was just made, and throws if no viewer is known to get it.
- * @param {string} everybody what to say if each origin that can have viewers has it
- */
-export async function whoSeesIt(everybody) {
-  /** @type {Status} */
-  const { backup, children, origin } = await request("/status");
-  const parted = backup && !(backup.present && backup.silent_s < HEARD_WITHIN_S);
-  if (backup && !backup.acting) {
-    if (parted) throw new Error("Saved here, but this origin stands by and the other does not answer. Viewers get it once the two meet, or this one takes over.");
-    return everybody;
-  }
-  // Just after a takeover the people have not been counted yet.
-  const connected = origin?.watching === undefined ? children.length > 0 : origin.watching + origin.small + origin.no_picture > 0;
-  if (parted && !connected) throw new Error("Saved here, but no viewer is connected and the other origin does not answer. If they watch there, use its console.");
-  if (parted) return "Sent to this origin's viewers. The other origin does not answer, so anybody who watches there does not get it.";
-  return connected || !origin?.owed_s ? everybody : "Saved. No viewer is connected now.";
-}
-
 onSubmit("programme", async () => {
   const changes = editor.edited.map((field) => ({ field, text: field.value }));
   await editor.save((seen) => control("programme", Object.fromEntries(changes.map(({ field, text }) => [field.id, text])), seen)).catch((error) => {
     throw isStale(error) ? new Error(`${messageOf(error)}. ${standing}`) : error;
   });
   for (const { field, text } of changes) field.defaultValue = text;
-  return whoSeesIt("Viewers see it now.");
+  return whoSeesIt("", "Viewers see it now.");
 });
 
 onSubmit("announce", async () => {
@@ -72,7 +51,7 @@ onSubmit("announce", async () => {
   const text = typed.trim();
   await control("announce", { text });
   if (announcement.value === typed) announcement.value = "";
-  return whoSeesIt(text ? `Announced: ${text}` : "The announcement is taken back.");
+  return whoSeesIt("", text ? `Announced: ${text}` : "The announcement is taken back.");
 });
 
 /** Marks the moment of the click. It asks before it moves a marker. @param {string} name */
@@ -81,7 +60,7 @@ async function mark(name) {
   let asked;
   try {
     await control("mark", { name, move: false });
-    return "Marked.";
+    return whoSeesIt("Marked.");
   } catch (error) {
     if (!needsConfirming(error)) throw error;
     asked = error.headers.get("Umbra-Version") ?? undefined;
@@ -89,7 +68,7 @@ async function mark(name) {
   }
   if (!await confirmed("move-dialog")) return "The marker stays where it is.";
   await control("mark", { name, time }, asked);
-  return "Moved.";
+  return whoSeesIt("Moved.");
 }
 
 onSubmit("mark", async () => {
@@ -108,5 +87,5 @@ function onButton(id, act) {
 }
 
 onButton("contacts", (button) => mark(button.textContent ?? ""));
-onButton("markers", (button) => control("unmark", { name: button.value }).then(() => "Removed."));
-onButton("earlier-markers", (button) => control("mark", { name: button.value, time: button.dataset.time }).then(() => "Put back."));
+onButton("markers", (button) => control("unmark", { name: button.value }).then(() => whoSeesIt("Removed.")));
+onButton("earlier-markers", (button) => control("mark", { name: button.value, time: button.dataset.time }).then(() => whoSeesIt("Put back.")));

@@ -4,6 +4,7 @@ import { control, Editor } from "./controls.js";
 import { find, write } from "./dom.js";
 import { utc } from "./format.js";
 import { onSubmit, preset } from "./forms.js";
+import { whoSeesIt } from "./reach.js";
 
 const [viewers, at] = ["expect-viewers", "expect-at"].map((id) => find(id, HTMLInputElement));
 const editor = new Editor([viewers, at]);
@@ -33,5 +34,5 @@ onSubmit("expect", async () => {
   const typed = { viewers: viewers.value, at: at.value };
   await editor.save((seen) => control("expect", typed, seen));
   [viewers.defaultValue, at.defaultValue] = [typed.viewers, typed.at];
-  return "Saved.";
+  return whoSeesIt("Saved.");
 });

@@ -1,10 +1,10 @@
 // The console's card for phones: what they give, and the switch that stops them all.
 
 import { control } from "./controls.js";
-import { whoSeesIt } from "./directing.js";
 import { write } from "./dom.js";
 import { bytes, count } from "./format.js";
 import { onSubmit } from "./forms.js";
+import { whoSeesIt } from "./reach.js";
 
 /** As the console shows it. */
 let switchedOff = false;
@@ -30,5 +30,5 @@ export function showPhones(status) {
 onSubmit("phones", async () => {
   const relay = switchedOff;
   await control("phones", { relay });
-  return whoSeesIt(relay ? "Phones may pass the stream on again." : "Phones now hand their viewers over. Some of those may get only the small picture.");
+  return whoSeesIt("", relay ? "Phones may pass the stream on again." : "Phones now hand their viewers over. Some of those may get only the small picture.");
 });

@@ -131,6 +131,11 @@ export class Picture extends Screen {
     return this.#hls?.latestLevelDetails?.fragments.at(-1)?.programDateTime ?? NaN;
   }
 
+  /** @param {number} positionS */
+  chunkAt(positionS) {
+    return this.#timeline.chunkAt(positionS);
+  }
+
   get stillMs() {
     return this.#timeline.stillAt(this.video.currentTime);
   }

@@ -5,6 +5,7 @@ import { control, Editor, needsConfirming } from "./controls.js";
 import { find, write } from "./dom.js";
 import { confirmed, onSubmit, preset } from "./forms.js";
 import { amount, forReader } from "./numbers.js";
+import { whoSeesIt } from "./reach.js";
 
 const field = find("rate-mbps", HTMLInputElement);
 const editor = new Editor([field]);
@@ -27,7 +28,7 @@ async function setRate(rate, seen) {
     await control("rate", { rate, confirm: true }, seen);
   }
   field.defaultValue = typed;
-  return `The stream's rate is now ${rate}.`;
+  return whoSeesIt(`The stream's rate is now ${rate}.`);
 }
 
 onSubmit("rate", async () => {

@@ -16,6 +16,8 @@ const RETRY_MS = 2000;
 const REFRESH_MS = 500;
 /** hls.js loads what a seek asks for, so a wider hole is video that has yet to be loaded. */
 const WIDEST_HOLE_S = 0.5;
+/** Between two looks at the show's list, the page rests this many times as long as a look has taken. */
+const LIST_REST = 10;
 const CHAPTERS_MS = 15000;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
@@ -61,7 +63,7 @@ picture.segmentAddress = (/** @type {URL} */ url, /** @type {"first" | "next"} *
 };
 
 /** When the frame last on the screen, or last sought, was shown live, in Unix ms. The replay goes on from there. */
-let reachedMs = askedTimeMs();
+let reachedMs = takeAskedTime();
 /** Whether that is the aim of a seek which has yet to succeed. */
 let sought = false;
 /** Where the present decoder started. */
@@ -97,28 +99,37 @@ const requestShow = () => showRequest ??= request("/archive/show", FOR_THE_LIST)
 
 const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
+/** What the keepers have of the show, while the page offers to play it. @type {{seconds: number, from: string, mayBeShort: boolean} | undefined} */
+let offered;
+let hasPlayed = false;
+
+function showOffer() {
+  if (!offered || hasPlayed) return;
+  write({ "show-detail": `About ${roughly(offered.seconds)}, from ${utc(offered.from)} UTC. ${offered.mayBeShort && !isCurrent() ? TOO_FEW : ""}`.trim() });
+}
+
+/** Follows the show's list until the replay is played. */
 async function findShow() {
-  try {
-    /** @type {Listing} */
-    const listing = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
-    const { items: [first], total, may_be_short, current } = listing;
-    if (first) {
+  for (let counted = NaN, beganMs = 0; !hasPlayed; await pause(Math.max(RETRY_MS, offered ? LIST_REST * (performance.now() - beganMs) : 0))) {
+    beganMs = performance.now();
+    try {
+      /** @type {Listing} */
+      const { items: [first], total, may_be_short, current } = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
+      if (hasPlayed) return;
+      if (!first) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
       firstMs = Date.parse(first.time);
-      const doubt = may_be_short ? TOO_FEW : "";
-      const describe = (/** @type {number} */ seconds) => write({ "show-detail": `About ${roughly(seconds)}, from ${utc(first.time)} UTC. ${doubt}`.trim() });
-      describe(total);
+      if (reachedMs) return play();
+      const offer = offered = { seconds: offered?.seconds ?? total, from: first.time, mayBeShort: !!may_be_short };
+      showOffer();
+      show({ play: true });
       // The list has a second twice if two origins or telescopes brought it. The replay's own count takes longer to get.
-      const offered = find("show-detail", HTMLElement).textContent;
-      requestShow().then(({ chunks }) => {
-        if (chunks && find("show-detail", HTMLElement).textContent === offered) describe(chunks);
-      }, () => null);
-      return reachedMs ? play() : show({ play: true });
+      const chunks = total === counted ? offer.seconds : (await requestShow().catch(() => null))?.chunks;
+      [offer.seconds, counted] = chunks ? [chunks, total] : [total, NaN];
+    } catch (error) {
+      offered = undefined;
+      if (!hasPlayed) write({ "show-detail": messageOf(error) });
     }
-    write({ "show-detail": current ? NOTHING_YET : NOTHING_IN_REACH });
-  } catch (error) {
-    write({ "show-detail": messageOf(error) });
   }
-  setTimeout(findShow, RETRY_MS);
 }
 
 /** @param {string} why @param {boolean} canPlay */
@@ -161,7 +172,7 @@ const playlistAddress = () => `/archive/replay/replay.m3u8${skipped.length ? `?s
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && !headStart.waiting && video.controls && !picture.refused;
-  [running, sought, awaitsKeepers, startedMs] = [false, false, false, reachedMs || firstMs];
+  [running, sought, awaitsKeepers, hasPlayed, startedMs] = [false, false, false, true, reachedMs || firstMs];
   watchedFromMs = startedMs;
   given.clear();
   await waitForUmbra();
@@ -197,10 +208,16 @@ find("play", HTMLButtonElement).addEventListener("click", () => {
   play();
 });
 
+/** Takes the moment out of the page's address, so that the same link works again. */
+function takeAskedTime() {
+  const timeMs = askedTimeMs();
+  if (timeMs) history.replaceState(null, "", location.search || location.pathname);
+  return timeMs;
+}
+
 addEventListener("hashchange", () => {
   if (!askedTimeMs()) return;
-  [reachedMs, failures, video.controls] = [askedTimeMs(), 0, false];
-  history.replaceState(null, "", location.search || location.pathname); // so that the same link works again
+  [reachedMs, failures, video.controls] = [takeAskedTime(), 0, false];
   play();
 });
 
@@ -307,6 +324,7 @@ function recover() {
 }
 
 setInterval(() => {
+  showOffer();
   const time = picture.sourceTimeMs;
   const isNow = (/** @type {{from_ms: number, to_ms: number}} */ { from_ms, to_ms }) => from_ms <= time && time < to_ms;
   showClock(time, maybeSeenLive.some(isNow) ? null : !notSeenLive.some(isNow));

@@ -125,10 +125,23 @@ export class Screen {
 
   /** When the frame on the screen left the source, in Unix ms by the origin's clock; NaN if unknown. */
   get sourceTimeMs() {
-    if (!this.showing) return NaN;
-    // A hidden page draws no frames, and nobody sees that.
-    const frozenS = document.hidden ? 0 : this.video.currentTime - this.#drawn || 0;
-    return this.playheadMs - Math.max(0, frozenS) * 1000;
+    return this.showing ? this.playheadMs - this.#frozenS * 1000 : NaN;
+  }
+
+  /** How far the playhead is past the frame on the screen. A hidden page draws no frames, and nobody sees that. */
+  get #frozenS() {
+    return document.hidden ? 0 : Math.max(0, this.video.currentTime - this.#drawn || 0);
+  }
+
+  /** The date of the chunk that has a position, and where that begins; nothing if unknown. @param {number} _positionS @returns {{chunkMs: number, startS: number} | undefined} */
+  chunkAt(_positionS) {
+    return undefined;
+  }
+
+  /** The frame on the screen, by its date and its chunk's. @returns {{atMs: number, chunkMs?: number}} */
+  get frame() {
+    const positionS = this.video.currentTime - this.#frozenS, chunk = this.showing && this.chunkAt(positionS);
+    return chunk && chunk.chunkMs ? { atMs: chunk.chunkMs + (positionS - chunk.startS) * 1000, chunkMs: chunk.chunkMs } : { atMs: this.sourceTimeMs };
   }
 
   /** When the picture that the video only repeats just now left the source; NaN if it repeats none. */

@@ -80,7 +80,8 @@ function isRepeat(view, { start, size, keyframe }) {
 export class Timeline {
   /**
    * Each segment's pictures, and its keyframe. Where those repeat one picture, stillMs is when that left the source.
-   * @type {{startS: number, endS: number, keyframe: boolean, timeMs: number, stillMs?: number}[]}
+   * chunkMs is the date of the segment's chunk, and is missing from a keyframe's place.
+   * @type {{startS: number, endS: number, keyframe: boolean, timeMs: number, chunkMs?: number, stillMs?: number}[]}
    */
   #places = [];
   /** Whether the video has been given a keyframe. */
@@ -101,6 +102,7 @@ export class Timeline {
     const keyframe = pictures.find((picture) => picture.keyframe);
     this.begun ||= !!keyframe;
     this.#keyframeDelayS = keyframe?.delayS ?? this.#keyframeDelayS;
+    const chunkMs = pictures.length > 1 ? timeMs : NaN;
     // A slow camera's chunks are dated in the order of decoding, which B-frames make another than that of showing.
     if (pictures.length === 1) timeMs += (pictures[0].delayS - this.#keyframeDelayS) * 1000;
     const firstS = pictures[0].timeS + offsetS, endS = pictures[pictures.length - 1].endS + offsetS;
@@ -110,7 +112,7 @@ export class Timeline {
     const newest = pictures.findLast((picture) => !isRepeat(view, picture));
     if (newest) this.#newestMs = timeMs + (newest.timeS - pictures[0].timeS) * 1000;
     const stillMs = newest === pictures.at(-1) ? undefined : this.#newestMs;
-    this.#places.push({ startS: firstS - soonerS, endS, keyframe: false, timeMs, stillMs });
+    this.#places.push({ startS: firstS - soonerS, endS, keyframe: false, timeMs, chunkMs, stillMs });
     if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS - soonerS, endS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000, stillMs });
     this.#places.sort((a, b) => a.startS - b.startS);
   }
@@ -124,6 +126,12 @@ export class Timeline {
     const held = this.#places.filter(({ startS }) => startS >= fromS - MARGIN_S);
     const place = held.findLast(({ startS }) => startS <= positionS) ?? held[0];
     return place ? place.timeMs + Math.max(0, positionS - place.startS) * 1000 : NaN;
+  }
+
+  /** The date of the chunk that has a position, and where its pictures begin. The date is NaN for a slow camera's. @param {number} positionS */
+  chunkAt(positionS) {
+    const place = this.#places.findLast(({ startS, keyframe }) => !keyframe && startS <= positionS);
+    return place && { chunkMs: place.chunkMs ?? NaN, startS: place.startS };
   }
 
   /** When the picture that is repeated at a position left the source, in Unix ms; NaN if none is. @param {number} positionS */

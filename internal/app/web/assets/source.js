@@ -88,6 +88,12 @@ export class VideoSource {
   }
 
   /** @param {number} positionS */
+  chunkAt(positionS) {
+    const segment = this.#placed.findLast(({ startS }) => startS <= positionS);
+    return segment && { chunkMs: segment.timeMs, startS: segment.startS };
+  }
+
+  /** @param {number} positionS */
   stillAt(positionS) {
     return this.#timeline.stillAt(positionS);
   }

@@ -62,7 +62,7 @@ async function loadRewind(view) {
   rewindAsked = "yes";
   try {
     const [{ Rewind }, holders] = await Promise.all([import("./past/rewind.js"), past.openHolders()]);
-    rewind = new Rewind(video, past.live, holders, () => hasKeepers(view), () => showStage(view));
+    rewind = new Rewind(video, past.live, holders, () => hasKeepers(view) || (latest?.no_keepers ? false : undefined), () => showStage(view));
     if (latest) rewind.follow(latest);
     showStage(view);
   } catch {
@@ -157,9 +157,12 @@ find("sound", HTMLButtonElement).addEventListener("click", () => {
   video.muted = false;
   video.focus();
 });
-// A button keeps the focus after a click, and Space would then press it again instead of pausing.
+// With the volume at nothing, turning the sound on must also turn that up.
+video.addEventListener("volumechange", () => video.muted || video.volume || (video.volume = 1));
+// A button or a marker keeps the focus after a click, and Space would then press it again instead of pausing.
 addEventListener("click", ({ target, detail: clicks }) => {
-  if (clicks && target instanceof HTMLButtonElement) target.blur();
+  const pressed = clicks && target instanceof Element && target.closest("button, #chapters a, #other-view");
+  if (pressed instanceof HTMLElement) pressed.blur();
 });
 // A video takes keys only while it has the focus, which it lacks on a fresh page, and browsers differ in which.
 /** @type {Record<string, (() => unknown) | undefined>} */

@@ -1,19 +1,17 @@
 // The console's wall of telescopes: each one's picture and health, and the cuts between them.
 
-import { messageOf, send } from "./api.js";
+import { send } from "./api.js";
 import { addresses, control, token, unlock, version } from "./controls.js";
-import { find, make, say, show, write } from "./dom.js";
+import { find, make, show, write } from "./dom.js";
 import { mbps } from "./format.js";
-import { confirmed, onSubmit } from "./forms.js";
+import { answer, confirmed, onSubmit } from "./forms.js";
+import { whoSeesIt } from "./reach.js";
 
 const wall = find("telescopes", HTMLUListElement);
 const PREVIEW = { width: 320, height: 180 };
 
-/** Uses a control, and shows why it failed, if it did. @param {string} name @param {string} telescope @param {string} [seen] */
-async function act(name, telescope, seen) {
-  say("cut-result", "", "plain");
-  await control(name, { name: telescope }, seen).catch((error) => say("cut-result", messageOf(error), "critical"));
-}
+/** Uses a control, and says so if it failed, or if some viewers may not get it. @param {string} name @param {string} telescope @param {string} [seen] */
+const act = (name, telescope, seen) => answer("cut-result", () => control(name, { name: telescope }, seen).then(() => whoSeesIt("")));
 
 /** @param {Telescope} telescope @param {boolean} showing whether this origin's pictures go to viewers @returns {[string, Tone]} */
 function describe({ on_air, next, sending, connected }, showing) {

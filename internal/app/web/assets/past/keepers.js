@@ -8,6 +8,7 @@ import { askKeepers, whyUnanswered } from "../tab/show.js";
 const AT_ONCE = 3;
 
 export class ArchivedShow {
+  #broadcast;
   #node;
   #keepers;
   /** @type {(Second & {name: string})[]} */
@@ -23,11 +24,13 @@ export class ArchivedShow {
     let fail;
     this.#failure = new Promise((_, failed) => (fail = failed));
     const node = this.#node = new Node({ ...broadcast, replay: true }, (message) => message.kind === "failed" && fail(new Error(message.why)));
+    this.#broadcast = broadcast;
     this.#keepers = Keepers.of(broadcast, node);
   }
 
   /** Gives the first show that keepers name. Their other lists may add to it, for the next call. @returns {Promise<Second[]>} */
   seconds() {
+    this.#keepers.suggest(this.#broadcast.keepers); // the live show may have named more by now
     return Promise.race([this.#failure, new Promise((found, failed) => askKeepers(this.#keepers, this.#node, (show) => {
       if (!show) return failed(this.#unanswered());
       found(this.#seconds = show.chunks.map((chunk) => ({ ...chunk, seq: parseInt(chunk.name), picture: "full" })));

@@ -9,8 +9,6 @@ import { VideoSource } from "../source.js";
 const AHEAD_S = 8, BEHIND_S = 5;
 const LOOK_EVERY_MS = 100;
 const RETRY_MS = 1000;
-/** A second is skipped once keepers have failed to give it this often. */
-const MAX_TRIES = 3;
 /** The page says that it waits once the picture has stood for this long. */
 const WAITING_MS = 700;
 const NOTE_MS = 8000;
@@ -81,8 +79,13 @@ export class PastPicture extends Screen {
     });
   }
 
-  /** Takes the video, and shows a moment. @param {number} atMs zero for the beginning @param {boolean} paused */
-  go(atMs, paused) {
+  /**
+   * Takes the video, and shows a moment.
+   * @param {number} atMs zero for the beginning
+   * @param {boolean} paused
+   * @param {number} [chunkMs] the date of the chunk that is meant. Chunks that reached the origin in a burst have dates that overlap.
+   */
+  go(atMs, paused, chunkMs) {
     const seek = ++this.#seek;
     [this.#aimMs, this.#aimS, this.#notes, this.#note, this.#trouble, this.#fedAtMs] = [atMs, NaN, [], undefined, "", performance.now()];
     [this.#leadIn, this.#last] = [[], undefined];
@@ -92,7 +95,7 @@ export class PastPicture extends Screen {
       this.#moveToAim(false);
     });
     this.start(paused);
-    this.#play(seek, atMs);
+    this.#play(seek, atMs, chunkMs);
   }
 
   /** Leaves the video to another picture. */
@@ -130,25 +133,34 @@ export class PastPicture extends Screen {
     const { video } = this, now = performance.now();
     if (this.showing && (video.paused || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA)) this.#fedAtMs = now;
     while (this.showing && this.#notes[0]?.atS <= video.currentTime + ROUNDING_S) this.#note = { ...this.#notes.splice(0, 1)[0], untilMs: now + NOTE_MS };
-    if (now - this.#fedAtMs > WAITING_MS) return { title: this.showing ? "Waiting for the next second" : "Going to that moment", detail: this.#trouble || this.#past.delay };
+    if (now - this.#fedAtMs > WAITING_MS) return { title: this.showing ? "Waiting for the next second" : "Going to that moment", detail: this.#past.delay || this.#trouble };
     return this.#note && now < this.#note.untilMs ? this.#note : undefined;
   }
 
-  /** Fills the video for one seek. @param {number} seek @param {number} atMs */
-  async #play(seek, atMs) {
+  /** Fills the video for one seek. @param {number} seek @param {number} atMs @param {number | undefined} chunkMs */
+  async #play(seek, atMs, chunkMs) {
     /** @type {import("./seconds.js").Player} */
     const player = { inHandMs: () => this.#inHandS * 1000, liveMs: () => (this.#isLive ? this.originMs : NaN), isOver: () => seek !== this.#seek };
-    let second = await this.#past.startFor(atMs, player);
-    while (!second && seek === this.#seek) {
-      this.#trouble = this.#past.trouble || "Nothing of the show has been archived.";
-      await pause(2 * RETRY_MS);
-      second = await this.#past.startFor(atMs, player);
+    /** @type {import("./seconds.js").Held | undefined} */
+    let done;
+    while (seek === this.#seek) {
+      const second = await (done ? this.#waitForNext(done, seek, player) : this.#waitForFirst(chunkMs ?? atMs, player));
+      if (!second || seek !== this.#seek) return;
+      const loaded = await this.#past.load(second, seek);
+      if (loaded) done = second;
+      if (loaded?.segment && seek === this.#seek) this.#place(second, loaded.segment, second.timeMs < (chunkMs ?? 0) ? Infinity : atMs);
     }
-    while (second && seek === this.#seek) {
-      const segment = await this.#load(second, seek);
-      if (segment && seek === this.#seek) this.#place(second, segment, atMs);
-      second = await this.#waitForNext(second, seek, player);
+  }
+
+  /** @param {number} atMs @param {import("./seconds.js").Player} player */
+  async #waitForFirst(atMs, player) {
+    for (; !player.isOver(); await pause(2 * RETRY_MS)) {
+      const second = await this.#past.startFor(atMs, player);
+      if (player.isOver()) break;
+      this.#trouble = second ? "" : "Nothing of the show has been archived.";
+      if (second) return second;
     }
+    return undefined;
   }
 
   /** Gives the video a second's segment, after the last one. @param {Second} second @param {Segment} segment @param {number} atMs the aim */
@@ -195,23 +207,7 @@ export class PastPicture extends Screen {
 
   /** @param {Second} next @returns {Note} */
   #notThere(next) {
-    return { title: next.afterEnd ? "The show was off air" : "That moment is missing", detail: `${this.#past.trouble} This is the next one that can be played.`.trim() };
-  }
-
-  /** @param {import("./seconds.js").Held} second @param {number} seek */
-  async #load(second, seek) {
-    for (let tries = 0; tries < MAX_TRIES && seek === this.#seek; tries++) {
-      try {
-        const segment = await second.holder.segment(second, seek);
-        this.#trouble = "";
-        return segment;
-      } catch (error) {
-        this.#trouble = error instanceof Error ? error.message : "";
-        await pause(RETRY_MS);
-      }
-    }
-    if (seek === this.#seek) this.#past.giveUpOnKeepers();
-    return undefined;
+    return { title: next.afterEnd ? "The show was off air" : "That moment is missing", detail: "This is the next one that can be played." };
   }
 
   /** @param {boolean} hasAll no more will come for now, so the video goes as near as it can */

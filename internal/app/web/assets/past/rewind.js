@@ -40,14 +40,14 @@ export class Rewind {
    * @param {HTMLVideoElement} video
    * @param {Live} live
    * @param {Holders} holders
-   * @param {() => boolean} hasKeepers
+   * @param {() => boolean | undefined} keepersExist gives undefined while that is not known
    * @param {() => void} redraw
    */
-  constructor(video, live, holders, hasKeepers, redraw) {
+  constructor(video, live, holders, keepersExist, redraw) {
     this.#video = video;
     this.#live = live;
     this.redraw = redraw;
-    const past = this.#past = new Past(holders, hasKeepers);
+    const past = this.#past = new Past(holders, keepersExist);
     this.#picture = new PastPicture(video, past, () => this.toLive());
     this.#timeline = new Timeline(video, this, () => past.readArchived());
     reword({ paused: { label: "Paused", tone: "plain" } });
@@ -61,7 +61,7 @@ export class Rewind {
     // The link to the replay in the header would leave the page, and so give up the viewer's place.
     document.getElementById("other-view")?.addEventListener("click", (event) => {
       const hasPlace = this.#status && ["live", "behind", "source-idle", "queued"].includes(this.#status.state) && !this.#status.warnings.length;
-      if (this.#mode === "absent" || !hasPlace || !hasKeepers() || event.ctrlKey || event.metaKey) return;
+      if (this.#mode === "absent" || !hasPlace || !keepersExist() || event.ctrlKey || event.metaKey) return;
       event.preventDefault();
       this.go(0, false);
     });
@@ -94,7 +94,8 @@ export class Rewind {
 
   /** Goes forward, or back for a negative number. @param {number} seconds */
   step(seconds) {
-    this.go(Math.min(this.#shownMs || Infinity, this.#endMs) + seconds * 1000);
+    const fromMs = Math.min(this.#shownMs || Infinity, this.#endMs);
+    this.go(seconds < 0 ? this.#past.before(fromMs, -seconds * 1000) : fromMs + seconds * 1000);
   }
 
   toLive() {
@@ -162,14 +163,14 @@ export class Rewind {
     return this.#nowMs ? `${clockTime(Math.max(0, this.#nowMs - atMs))} behind live` : `Recorded at ${utc(atMs)} UTC`;
   }
 
-  /** @param {number} atMs @param {boolean} paused */
-  #showPast(atMs, paused) {
+  /** @param {number} atMs @param {boolean} paused @param {number} [chunkMs] the date of the chunk that is meant */
+  #showPast(atMs, paused, chunkMs) {
     clearTimeout(this.#timer);
     holdStill(this.#video);
     if (this.#mode !== "past") this.#live.leave();
     this.#mode = "past";
     this.#past.lookBack(this.#nowMs - atMs > FAR_BACK_MS);
-    this.#picture.go(atMs, paused);
+    this.#picture.go(atMs, paused, chunkMs);
     this.redraw();
   }
 
@@ -190,9 +191,9 @@ export class Rewind {
     clearTimeout(this.#timer);
     const timer = this.#timer = setTimeout(async () => {
       // A busy browser tells of a frame well after it has drawn it, so the frame is not yet known at the pause itself.
-      const atMs = this.#live.sourceTimeMs;
+      const { atMs, chunkMs } = this.#live.frame;
       // With no room for a store, the pause ends at live.
-      if (atMs && await this.#past.hasPlayed(atMs) && timer === this.#timer && this.#mode === "live" && this.#live.paused) this.#showPast(atMs, true);
+      if (atMs && await this.#past.hasPlayed(chunkMs ?? atMs) && timer === this.#timer && this.#mode === "live" && this.#live.paused) this.#showPast(atMs, true, chunkMs);
     }, SHORT_PAUSE_MS);
   }
 

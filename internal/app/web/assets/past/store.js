@@ -26,13 +26,14 @@ async function deleteLeftovers(own) {
   for (const { name = "" } of await indexedDB.databases()) if (name.startsWith(PREFIX) && name !== own && !held?.includes(name)) indexedDB.deleteDatabase(name);
 }
 
-/** Makes a database of this page's own. */
-async function openDatabase() {
+/** Makes a database of this page's own. @param {() => void} onLost called if the browser closes it, as when the site's data is cleared */
+async function openDatabase(onLost) {
   const name = PREFIX + crypto.getRandomValues(new Uint32Array(2)).join("-");
   navigator.locks?.request(name, () => new Promise(() => {})).catch(() => {});
   const request = indexedDB.open(name);
   request.onupgradeneeded = () => request.result.createObjectStore(TABLE);
   const database = await resultOf(request);
+  database.onclose = onLost;
   deleteLeftovers(name).catch(() => {});
   addEventListener("pagehide", () => {
     database.close();
@@ -47,10 +48,18 @@ export class Store {
   #keys = 0;
   #mostBytes;
   /** Undefined if the browser refuses. */
-  #database = openDatabase().catch(() => undefined);
+  #database = this.#open();
 
   constructor(mostBytes = KEPT_BYTES) {
     this.#mostBytes = mostBytes;
+  }
+
+  /** @returns {Promise<IDBDatabase | undefined>} */
+  #open() {
+    return openDatabase(() => {
+      this.#entries = this.#entries.filter(({ inMemory }) => inMemory);
+      this.#database = this.#open();
+    }).catch(() => undefined);
   }
 
   /** @param {Kept} chunk */
@@ -77,12 +86,9 @@ export class Store {
   async read({ seq, picture }) {
     const entry = this.#entries.find(({ second }) => second.seq === seq && second.picture === picture);
     if (!entry || entry.inMemory) return entry?.inMemory;
-    try {
-      const table = (await this.#database)?.transaction(TABLE).objectStore(TABLE);
-      return table && await resultOf(table.get(entry.key));
-    } catch {
-      return undefined; // the user has cleared the site's data
-    }
+    const chunk = await this.#database.then((database) => database && resultOf(database.transaction(TABLE).objectStore(TABLE).get(entry.key))).catch(() => undefined);
+    if (!chunk) this.#entries = this.#entries.filter((other) => other !== entry); // so that the other holders are asked for it
+    return chunk;
   }
 
   #trim() {

@@ -99,8 +99,10 @@ export class Timeline {
     const volume = find("volume", HTMLInputElement);
     volume.addEventListener("input", () => ([video.volume, video.muted] = [volume.valueAsNumber, !volume.valueAsNumber]));
     for (const name of ["play", "pause", "volumechange"]) video.addEventListener(name, () => rewind.redraw());
-    for (const name of ["pointermove", "pointerup", "focusin"]) this.#stage.addEventListener(name, () => this.#wake());
-    // A tap only brings the controls back.
+    // A tap only brings the controls back. They wake at its click, since a browser aims that at whatever is there once the finger has lifted.
+    for (const name of ["click", "focusin"]) this.#stage.addEventListener(name, () => this.#wake());
+    this.#stage.addEventListener("pointermove", ({ pointerType }) => pointerType === "touch" || this.#wake());
+    find("controls", HTMLElement).addEventListener("lostpointercapture", ({ target }) => target instanceof Element && target.id !== "controls" && this.#wake());
     let byMouse = false;
     video.addEventListener("pointerdown", ({ pointerType }) => (byMouse = pointerType === "mouse"));
     video.addEventListener("click", () => byMouse && rewind.inCharge && this.#togglePause());

@@ -78,6 +78,11 @@ export class FedPicture extends Screen {
     return this.#source?.timeAt(this.video.currentTime) ?? NaN;
   }
 
+  /** @param {number} positionS */
+  chunkAt(positionS) {
+    return this.#source?.chunkAt(positionS);
+  }
+
   get stillMs() {
     return this.#source?.stillAt(this.video.currentTime) ?? NaN;
   }

@@ -66,7 +66,7 @@ export class Keepers {
     this.#allowed = allowed;
     this.#hosted = hosted;
     // The times are all in the past, and put the keepers in an order.
-    this.#learn(addresses, () => -1 - Math.random());
+    this.suggest(addresses);
     this.#learn(guides, () => -Math.random(), false);
     if (hosted) this.#known.set(hosted.folder, -Infinity);
   }
@@ -74,6 +74,11 @@ export class Keepers {
   /** Starts with the addresses that a page has. @param {Broadcast} broadcast @param {import("./node.js").Node} node */
   static of({ keepers, entries, origins, show }, node) {
     return new Keepers(keepers, [...entries, ...origins], async (addresses) => (await node.ask({ kind: "keepers", addresses })).allowed ?? [], show);
+  }
+
+  /** Adds keepers to try. @param {string[]} addresses */
+  suggest(addresses) {
+    this.#learn(addresses, () => -1 - Math.random());
   }
 
   /** The folder on the web host that has the show, and the names of its lists. */

@@ -34,7 +34,8 @@ const UP_TO_USER = ["refused", "used-up", "needs-consent"];
 const isBrief = ({ why_not: whyNot, asks }) => self !== top && whyNot === "needs-consent" && !asks;
 
 /** @param {Status} status @param {RelayingStatus} relaying */
-function notice({ stream_mbps: rate }, { why_not: whyNot, asks, children, copies }) {
+function notice({ stream_mbps: rate, past }, { why_not: whyNot, asks, ...live }) {
+  const inThePast = past?.children ?? 0, children = live.children + inThePast, copies = live.copies + inThePast;
   if (asks && whyNot === "used-up") return "This page has sent 2 GB. Go on, if you are on Wi-Fi and not on a hotspot?";
   if (asks) return "Others are waiting for the full picture. Are you on Wi-Fi, and will you pass it on? That uses your upload and battery, and they see your IP address.";
   if (whyNot && children) return "Those who get the stream from you are moving to others.";
@@ -92,7 +93,11 @@ export class Relaying {
     this.#said = own;
   }
 
-  /** The node's first status comes before it has a connection, so the notice is there before the first byte is passed on. @param {Status} status */
+  /**
+   * The node's first status comes before it has a connection, so the notice is there before the first byte is passed on.
+   * It stays after the end, since the page then passes the past on.
+   * @param {Status} status
+   */
   show(status) {
     const { relaying } = status;
     if (!relaying) return;
@@ -107,7 +112,7 @@ export class Relaying {
     });
     find("relaying-switch", HTMLElement).classList.toggle("primary", asks);
     show({
-      "relaying": status.state !== "ended", "relaying-switch": !whyNot || whyNot === "hidden" || this.#switchSaysYes && !isBrief(relaying), "relaying-no": asks,
+      "relaying": true, "relaying-switch": !whyNot || whyNot === "hidden" || this.#switchSaysYes && !isBrief(relaying), "relaying-no": asks,
       "carrying": !whyNot, "carrying-detail": !whyNot,
     });
   }
