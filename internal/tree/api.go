@@ -55,6 +55,8 @@ type Node interface {
 	HandshakeRate() unit.Rate
 	// Worked says that the driver has spent so much of a span of time on the node's packets. The node takes no more children than it has time for.
 	Worked(busy, span time.Duration)
+	// HeldUp says that the process has not run for so long, although a timer or a packet was waiting for it. The node offers only the upload that such pauses leave.
+	HeldUp(pause time.Duration)
 	// Charge counts bytes that the archive has sent on the same uplink.
 	Charge(now unit.Instant, bytes int)
 	// Parent returns the node's parent, or zero.

@@ -137,8 +137,11 @@ func (r *relay) Worked(busy, span time.Duration) {
 	n := &r.node
 	slot := tuning.Feed(n.Rate, n.Tuning.SafeCost).Times(1 / (1 - n.Limits.Reserve))
 	beside, _ := n.Account.Beside()
-	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot*unit.Rate(r.down.Children.Len()) + beside, Least: slot * anyComputerFeeds, Late: r.down.Late})
+	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot*unit.Rate(r.down.Children.Len()) + beside, Slot: slot, Least: slot * anyComputerFeeds, Late: r.down.Late})
 }
+
+// HeldUp implements Node.
+func (r *relay) HeldUp(pause time.Duration) { r.node.Uplink.HeldUp(pause) }
 
 // Charge implements Node.
 func (r *relay) Charge(now unit.Instant, bytes int) {

@@ -30,6 +30,7 @@ type process struct {
 	carrier     *carrier         // nil for a program on UDP
 	page        *page            // nil unless it is a phone
 	tunnels     *tunnels         // nil unless it is a hidden origin, or a relay where there is one
+	pauser      *pauser          // nil unless its computer keeps pausing
 	overhead    int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake        time.Duration
 	readAt      time.Duration // when an origin's figures are next read
@@ -129,8 +130,12 @@ func (p *process) datagramTime() time.Duration {
 
 func (p *process) read(packet *wire.Packet, size int) {
 	if p.paused {
-		kept := *packet
-		p.postpone(size, func() { p.read(&kept, size) })
+		kept, came := *packet, p.host.now
+		p.pauser.came(came)
+		p.postpone(size, func() {
+			kept.Waited += p.pauser.waited(came, p.host.now)
+			p.read(&kept, size)
+		})
 		return
 	}
 	p.host.active = p

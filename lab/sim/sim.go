@@ -34,6 +34,8 @@ type Options struct {
 	Sites   netmodel.Sites
 	// DatagramTime is how long a viewer's processor takes over each datagram that arrives.
 	DatagramTime time.Duration
+	// Pausing, if not nil, says how each process is held up. The checker is not told.
+	Pausing func(director.Process) Pausing
 	// OnlyUDPIn names a crowd whose firewalls let in no TCP.
 	OnlyUDPIn string
 	// PhonesRelay makes each phone relay like any other browser, which umbra's page does not.

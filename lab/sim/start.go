@@ -142,6 +142,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	}
 	p.startArchive(spec, origin)
 	p.alter(spec.Traits, origin)
+	p.startPausing(spec)
 }
 
 func (s *simulation) originConfig(p *process, addr netip.AddrPort) tree.OriginConfig {

@@ -93,6 +93,7 @@ type Peer struct {
 	filter      Filter           // usually nil
 	clock       *clock.Clock
 	load        load
+	turnAt      time.Time    // when the last turn began
 	now         unit.Instant // the latest time given to the node
 	armed       unit.Instant // when the alarm rings; zero once it has
 	spare       unit.Rate    // the upload that live traffic leaves over, which is QUIC's limit
@@ -295,6 +296,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 func (p *Peer) begin(batch []socket.Datagram) {
 	t := time.Now()
 	now := p.read(t)
+	p.node.HeldUp(p.heldUp(t, now, batch))
 	p.endpoint.BeginTurn(t)
 	p.readKept(t, now)
 	for _, d := range batch {
@@ -302,6 +304,18 @@ func (p *Peer) begin(batch []socket.Datagram) {
 		p.deliver(t, now, &p.opened)
 	}
 	p.now = max(p.now, now)
+}
+
+// heldUp returns for how long the node's timer, or the first of the datagrams, has waited for this turn. No time counts twice, however long a backlog is.
+func (p *Peer) heldUp(t time.Time, now unit.Instant, batch []socket.Datagram) (pause time.Duration) {
+	if p.armed != 0 && p.armed < now {
+		pause = now.Sub(p.armed)
+	}
+	if len(batch) > 0 {
+		pause = max(pause, batch[0].Waited(t))
+	}
+	pause, p.turnAt = min(pause, t.Sub(p.turnAt)), t
+	return pause
 }
 
 func (p *Peer) deliver(t time.Time, now unit.Instant, o *transport.Opened) {

@@ -20,8 +20,12 @@ type pacer struct {
 	holding bool // data has been waiting since before idleAt
 }
 
-func (p *pacer) charge(now unit.Instant, rate unit.Rate, bytes int) {
-	if p.holding {
+// charge counts bytes that are sent. bursts says that the time of a pause is to be made up too.
+func (p *pacer) charge(now unit.Instant, rate unit.Rate, bytes int, bursts bool) {
+	switch {
+	case p.holding && bursts:
+		now = now.Add(-mostMadeUp)
+	case p.holding:
 		now = now.Add(-mostLate)
 	}
 	p.idleAt = max(p.idleAt, now).Add(rate.Time(bytes))

@@ -60,13 +60,14 @@ type Path struct {
 	// narrow says that the child came knowing that its own downlink has been full.
 	narrow bool
 
-	stream    unit.Rate // of the child's picture
-	last      wire.Feedback
-	lastAt    unit.Instant
-	delivered unit.Rate // in the last interval
-	strained  bool
-	lossy     bool
-	got, lost uint32 // the child's counts when lossy was last judged
+	stream              unit.Rate // of the child's picture
+	last                wire.Feedback
+	lastAt              unit.Instant
+	delivered           unit.Rate // in the last interval
+	newlyGot, newlyLost int32     // datagrams, likewise
+	strained            bool
+	lossy               bool
+	got, lost           uint32 // the child's counts when lossy was last judged
 	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
 	overloaded bool
 	// overflowed says that datagrams have been lost since the path was last free of strain.
@@ -134,6 +135,7 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	interval, bytes := p.interval(now, f), f.Bytes-p.last.Bytes
 	kept := math.Exp(-interval.Seconds() / rateMemory.Seconds())
 	p.delivered = unit.RateOf(int(bytes), interval)
+	p.newlyGot, p.newlyLost = int32(f.Got-p.last.Got), int32(f.Lost-p.last.Lost)
 	p.bytes, p.span = p.bytes*kept+float64(bytes), p.span*kept+interval.Seconds()
 
 	// On a slow path it takes several intervals to make a sample.

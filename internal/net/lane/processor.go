@@ -24,8 +24,8 @@ const (
 type Work struct {
 	// Busy is the part of Span that it spent on sending, or behind with its reading.
 	Busy, Span time.Duration
-	// Booked is the upload that its children are counted for.
-	Booked unit.Rate
+	// Booked is the upload that its children are counted for, and Slot is that of one child.
+	Booked, Slot unit.Rate
 	// Least is an upload that any computer can send. A peer that is busy with less has other work, which losing children would not lighten.
 	Least unit.Rate
 	// Late says that the peer itself trails the origin.
@@ -43,8 +43,9 @@ type processor struct {
 
 // Worked lowers the capacity to what the processor can send, or lets it rise again.
 func (u *Uplink) Worked(w Work) {
+	u.pauses.worked(w, u.pauses.capped(u.Line()), u.Starved)
 	p := &u.processor
-	fresh := 1 - math.Exp(-w.Span.Seconds()/loadMemory.Seconds())
+	fresh := freshShare(w.Span, loadMemory)
 	p.busy += fresh * (w.Busy.Seconds()/w.Span.Seconds() - p.busy)
 	p.booked += fresh * (float64(w.Booked) - p.booked)
 	p.sent += fresh * (float64(unit.RateOf(p.sentBytes, w.Span)) - p.sent)
@@ -66,6 +67,11 @@ func (u *Uplink) Worked(w Work) {
 	if p.busy > overloadedAt && (u.Starved || w.Late) {
 		p.pace = max(p.most, flatOut.Times(pacedAt))
 	}
+}
+
+// freshShare returns the weight of a span's sample in an average over about memory.
+func freshShare(span, memory time.Duration) float64 {
+	return 1 - math.Exp(-span.Seconds()/memory.Seconds())
 }
 
 func (p *processor) capped(r unit.Rate) unit.Rate {

@@ -56,6 +56,7 @@ type Uplink struct {
 	unsure             bool         // the other transfer may be in a child's home
 	pacer              pacer
 	processor          processor
+	pauses             pauses
 	spent              *spent // nil until there has been a limit or a declared upload
 
 	// What the last look at the paths found, and when the next may be.
@@ -84,10 +85,10 @@ func (u *Uplink) Measured(r unit.Rate, ample bool) {
 	u.pacer = pacer{} // the probes were charged at the old figure, which may be far too low
 }
 
-// Capacity returns the rate to plan with, or zero if it is not known. It is the least of the line, the user's limit and what the processor can send.
-func (u *Uplink) Capacity() unit.Rate { return u.processor.capped(u.Line()) }
+// Capacity returns the rate to plan with, or zero if it is not known. It is the least of the line, the user's limit, what the processor can send and what its pauses leave.
+func (u *Uplink) Capacity() unit.Rate { return u.processor.capped(u.pauses.capped(u.Line())) }
 
-// Line returns what Capacity would be if the processor set no limit.
+// Line returns what Capacity would be if the computer set no limit.
 func (u *Uplink) Line() unit.Rate {
 	if u.Yielding() {
 		return u.Capped(min(u.capacity, max(u.measured.Times(yieldShare), leastCapacity)))
@@ -111,6 +112,7 @@ func (u *Uplink) Congested(now unit.Instant, delivered, stream unit.Rate) bool {
 	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery || now.Sub(u.probedAt) < cutShowsIn {
 		return false
 	}
+	delivered = delivered.Times(1 / u.pauses.usable()) // the capacity is the pace at which the peer sends while it runs
 	// The first cut is mild, as one bad interval may be chance. Another mild one would change nothing while the load is far below the figure.
 	floor := u.capacity.Times(0.85)
 	if now.Sub(u.cutAt) < 4*cutEvery || u.Reduced() && delivered < u.capacity.Times(0.6) {
@@ -194,7 +196,7 @@ func (u *Uplink) Charge(now unit.Instant, bytes int) {
 		r = min(r, u.processor.pace)
 	}
 	if r > 0 {
-		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes)
+		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes, u.pauses.bursts())
 	}
 }
 

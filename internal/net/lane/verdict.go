@@ -84,6 +84,7 @@ func (c *crowding) note(last, f *wire.Feedback) {
 // in this peer's uplink or on the way to that one child. parentQueue is the delay that the peer's own parent sees.
 // Judge reports whether it lowered the capacity, and if so, whether the line has carried less than that figure.
 func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) (lowered, congested bool) {
+	u.pauses.reported(int(reporter.newlyGot), int(reporter.newlyLost))
 	if !reporter.Strained(now) {
 		if now.Sub(u.probedAt) < cutShowsIn {
 			reporter.crowding = 0 // probes overflow a short queue too
@@ -98,6 +99,9 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 	}
 	if !u.atFault {
 		reporter.Slow(reporter.stream)
+		return false, false
+	}
+	if reporter.lossy && u.givesUpBursts(now) {
 		return false, false
 	}
 	congested = u.Congested(now, u.delivered, stream)
@@ -119,6 +123,9 @@ func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.R
 	}
 	likely, sure := crowded(now, all, hint)
 	if !likely || !sure && u.unsure {
+		return false, false
+	}
+	if u.givesUpBursts(now) {
 		return false, false
 	}
 	var load unit.Rate

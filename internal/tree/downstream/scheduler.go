@@ -201,7 +201,7 @@ func (s *scheduler) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
 	var data wire.Data
 	shape := ch.path.Shape(now)
 	if shape.LongestTrain != 0 {
-		n.Uplink.Rest() // making up for a late timer would be a burst too
+		n.Uplink.AvoidBurst()
 	}
 	if ch.hollow(now) {
 		slice = slice.Hollow()
@@ -211,7 +211,7 @@ func (s *scheduler) serve(now unit.Instant, ch *child, slice *chunk.Slice) {
 	}
 	data.Head = n.Store.Head()
 	sent := n.Conns.SendData(now, ch.link.Conn, data)
-	ch.path.Charge(now, sent.Size(), n.Rate)
+	n.Uplink.ChargePath(now, &ch.path, sent.Size(), n.Rate)
 	n.Full().RelayedBytes += int64(sent.Size())
 	ch.out.Sent(sent)
 	ch.servedAt = now
