@@ -69,12 +69,12 @@ func (s *Screen) onHello(now unit.Instant, from netip.AddrPort, m *wire.Hello) {
 }
 
 // forget lets go of the neighbours that are silent or of no use.
-func (s *Screen) forget(now unit.Instant) {
+func (s *Screen) forget(now, readUpTo unit.Instant) {
 	s.neighbours = slices.DeleteFunc(s.neighbours, func(n *neighbour) bool {
 		if n.lease != nil || n == s.family.parent || n == s.family.asked || n.id == s.family.parentsHeir() || s.heir && n.said != nil && n.said.Keeps {
 			n.neededAt = now
 		}
-		gone := now.Sub(n.heardAt) > tuning.SuspectAfter || now.Sub(n.neededAt) > tuning.KnownFor
+		gone := readUpTo.Sub(n.heardAt) > tuning.SuspectAfter || now.Sub(n.neededAt) > tuning.KnownFor
 		if gone {
 			s.family.part(now, n)
 		}

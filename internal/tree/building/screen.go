@@ -151,10 +151,10 @@ func (s *Screen) Advance(now unit.Instant) unit.Instant {
 		return s.wakeAt
 	}
 	s.look(now)
-	if !s.node.Rounds.Stalled(now) { // or it would blame its neighbours for its own pause
-		s.forget(now)
+	if read := s.node.Rounds.ReadUpTo(now); read != 0 { // or it would blame its neighbours for its own pause
+		s.forget(now, read)
 		if s.family.parent != nil {
-			s.judgeParent(now)
+			s.judgeParent(now, read)
 		}
 	}
 	s.family.update(now)

@@ -52,7 +52,7 @@ const (
 func (w *watch) restart() { *w = watch{} }
 
 // judgeParent leaves a parent that has gone, that does not deliver, or whose tree has less than this screen gets by itself.
-func (s *Screen) judgeParent(now unit.Instant) {
+func (s *Screen) judgeParent(now, readUpTo unit.Instant) {
 	parent, w := s.family.parent, &s.watch
 	silent, owed := false, false
 	for picture := range s.feeds {
@@ -67,7 +67,7 @@ func (s *Screen) judgeParent(now unit.Instant) {
 	w.owed.add(passed, owed)
 	w.dark.add(passed, !s.sound())
 	switch w.lookedAt = now; {
-	case silent && now.Sub(parent.heardAt) > s.node.Tuning.Silence:
+	case silent && readUpTo.Sub(parent.heardAt) > s.node.Tuning.Silence:
 		parent.refusedAt = now
 		s.family.leave(now)
 	case w.cheated || w.owed > tally(tuning.CheatedAfter):

@@ -12,6 +12,8 @@ type Rounds struct {
 	earliest                     time.Duration
 	last, next, wake, drainUntil unit.Instant
 	heldUntil                    unit.Instant // the next round waits until then for the input to be read
+	wokeAt                       unit.Instant // when the last stall ended
+	readUpTo                     unit.Instant // when the one before it did, if the node was stalled again before drainUntil; otherwise zero
 }
 
 // NewRounds returns a schedule whose first round is at first. Hurry keeps rounds at least earliest apart.
@@ -28,7 +30,8 @@ func (r *Rounds) Hurry(now unit.Instant) { r.next = min(r.next, max(now, r.last.
 // Wake starts a call of the node, and reports whether a round is due.
 func (r *Rounds) Wake(now unit.Instant) (due bool) {
 	if now.Sub(r.wake) > tuning.StallAfter {
-		r.drainUntil = now.Add(tuning.DrainFor)
+		r.readUpTo = r.ReadUpTo(now)
+		r.wokeAt, r.drainUntil = now, now.Add(tuning.DrainFor)
 		if r.heldUntil <= r.next { // a node that is always late must still have its rounds
 			r.heldUntil = r.drainUntil
 		}
@@ -41,7 +44,21 @@ func (r *Rounds) Stalled(now unit.Instant) bool {
 	return now < r.drainUntil || now.Sub(r.wake) > tuning.StallAfter
 }
 
-// DrainUntil returns when a node that was stalled will have read its input. It blames no peer before that.
+// ReadUpTo returns the time as of which the node may blame a peer, because it has read what had come by then. That is now, unless it is Stalled.
+// It is then zero, and the node waits for DrainUntil. But one that runs only in short turns never gets there, and goes by the start of its last turn.
+func (r *Rounds) ReadUpTo(now unit.Instant) unit.Instant {
+	switch late := now.Sub(r.wake) > tuning.StallAfter && now != r.wokeAt; { // a stall that Wake has yet to see
+	case late && r.wake <= r.drainUntil:
+		return r.wokeAt
+	case late:
+		return 0
+	case now < r.drainUntil:
+		return r.readUpTo
+	}
+	return now
+}
+
+// DrainUntil returns when a node that was stalled will have read its input.
 func (r *Rounds) DrainUntil() unit.Instant { return r.drainUntil }
 
 // Since returns the time since the last round.

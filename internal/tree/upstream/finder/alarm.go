@@ -14,10 +14,22 @@ func (f *Finder) Watch(now unit.Instant) unit.Instant {
 	if f.Parent.Link == nil {
 		return unit.Never
 	}
-	if drained := f.Node.Rounds.DrainUntil(); now < drained {
-		return drained
+	drained := f.Node.Rounds.DrainUntil()
+	if now >= drained {
+		found, next := f.Parent.Diagnose(now)
+		f.actOn(now, found)
+		return next
 	}
-	found, next := f.Parent.Diagnose(now)
+	if read := f.Node.Rounds.ReadUpTo(now); read != 0 {
+		if found, _ := f.Parent.Diagnose(read); found != parent.Slow { // a node that hardly runs may be late by itself
+			f.actOn(now, found)
+		}
+	}
+	return drained
+}
+
+// actOn takes a diagnosis of the parent.
+func (f *Finder) actOn(now unit.Instant, found parent.Trouble) {
 	f.recovering = false
 	switch was, orphaned := f.Parent.Trouble, f.State.Is(state.Orphaned); {
 	case found == was:
@@ -37,7 +49,6 @@ func (f *Finder) Watch(now unit.Instant) unit.Instant {
 			f.lead = 0
 		}
 	}
-	return next
 }
 
 func (f *Finder) alarm(now unit.Instant, t parent.Trouble) {

@@ -57,8 +57,9 @@ func (w *Witness) Testify(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	every = min(max(every, w.sentAt.Sub(since)/8), tuning.LastStalledEvery)
-	if due := max(since.Add(after), w.sentAt.Add(every), n.Rounds.DrainUntil()); now < due {
-		return due
+	due, drained := max(since.Add(after), w.sentAt.Add(every)), n.Rounds.DrainUntil()
+	if now < due || now < drained && n.Rounds.ReadUpTo(now) < due {
+		return max(due, drained)
 	}
 	if w.sentAt < since || w.nonce == 0 {
 		w.nonce = n.Rand.Uint64()
