@@ -83,3 +83,36 @@ func TestAPeerThatKeepsPausingAdmitsOnlyThoseWhomItCanFeed(t *testing.T) {
 		}
 	}
 }
+
+// The leaves are fed by three relays, of which the one with the most children fails.
+func TestAViewerThatKeepsPausingLeavesAParentThatFails(t *testing.T) {
+	skipUnderRace(t)
+	const text = `
+		duration_s = 45
+		measure_from_s = 10
+		stream = { mbps = 2 }
+		origin = { upload_mbps = 8 }
+		network = { rtt_ms = 30 }
+		crowd = [
+		  { kind = "relay", count = 3, arrive_s = [0, 0], upload = [{ share = 1, mbps = 40 }] },
+		  { count = 12, arrive_s = [3, 5], upload = [{ share = 1, mbps = 0.5 }] },
+		]
+		fault = [{ at_s = 20, who = "largest-subtree", %s }]`
+	for pauses, how := range map[string]Pausing{
+		"short turns":  {From: 10 * time.Second, Pause: 85 * time.Millisecond, Period: 100 * time.Millisecond},
+		"hiccups":      {From: 10 * time.Second, Pause: 140 * time.Millisecond, Period: 900 * time.Millisecond},
+		"long hiccups": {From: 10 * time.Second, Pause: 500 * time.Millisecond, Period: 900 * time.Millisecond},
+	} {
+		for failure, fault := range map[string]string{"dies": `do = "kill"`, "sends no stream": `do = "withhold", for_s = 20`} {
+			t.Run(pauses+", and one that "+failure, func(t *testing.T) {
+				t.Parallel()
+				for seed := uint64(1); seed <= 3; seed++ {
+					r := playPausing(t, fmt.Sprintf(text, fault), seed, how, func(p director.Process) bool { return p.Kind == scenario.Program })
+					if r.Lost > 0 || r.ViolationCount > 0 || r.LagS.Max > 4 {
+						t.Errorf("seed %d: %d seconds were lost, the lag reached %.1f s, and there are %d violations", seed, r.Lost, r.LagS.Max, r.ViolationCount)
+					}
+				}
+			})
+		}
+	}
+}

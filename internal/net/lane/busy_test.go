@@ -25,3 +25,23 @@ func TestAWaitInTheParentsSocketIsNoQueueOnTheChildsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPeerThatNeverCatchesUpIsSwamped(t *testing.T) {
+	for name, c := range map[string]struct {
+		waited  func(slice int) time.Duration
+		swamped bool
+	}{
+		"a hiccup in each second": {func(slice int) time.Duration { return time.Duration(slice%10/8) * 140 * ms }, false},
+		"a lasting backlog":       {func(slice int) time.Duration { return time.Duration(slice) * 10 * ms }, true},
+	} {
+		var l Lane
+		now := start
+		for slice := range 50 {
+			now = now.Add(100 * ms)
+			l.Arrived(now, &wire.Packet{Num: uint32(slice), Waited: c.waited(slice), Data: wire.Data{Count: 1}})
+		}
+		if !l.Busy(now) || l.Swamped(now) != c.swamped {
+			t.Errorf("with %s, busy is %v and swamped is %v", name, l.Busy(now), l.Swamped(now))
+		}
+	}
+}

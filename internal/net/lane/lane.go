@@ -21,6 +21,9 @@ const longPath = 200 * time.Millisecond
 // A peer counts as short of processor time for busyFor after a datagram has waited in its socket for StrainQueue.
 const busyFor = time.Second
 
+// A peer that catches up with its reading at least once in LongestHiccup only has hiccups. Any other is swamped.
+const LongestHiccup = time.Second
+
 // Lane is one end's record of the datagrams in both directions.
 type Lane struct {
 	// RTT is the smoothed round trip.
@@ -43,7 +46,9 @@ type Lane struct {
 	least     int32 // since the last feedback
 	newest    int32
 	echo      uint32
-	busyUntil unit.Instant
+
+	busyUntil, swampedUntil unit.Instant
+	caughtUpAt              unit.Instant // when some of the stream was last read without a long wait
 }
 
 func micros(t unit.Instant) uint32 { return uint32(t / 1000) }
@@ -64,9 +69,7 @@ func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 // Arrived takes an incoming encrypted packet. It returns the numbers that were
 // skipped to reach it, and whether it was itself skipped earlier.
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
-	if p.Waited > StrainQueue {
-		l.busyUntil = now.Add(busyFor)
-	}
+	l.noteWait(now, p)
 	late = p.Num < l.expect
 	queue, lost := l.aboveBase(l.timeArrival(now, p.Sent)), l.losses.lost
 	l.uneven.note(now, p.Sent, queue, late)
@@ -88,6 +91,21 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 		l.seen.Crowding += uint8(evidence)
 	}
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
+}
+
+// noteWait takes the time that a packet has lain in this end's socket. Only the stream can swamp a peer, or show that it keeps up.
+func (l *Lane) noteWait(now unit.Instant, p *wire.Packet) {
+	late := p.Waited > StrainQueue
+	if late {
+		l.busyUntil = now.Add(busyFor)
+	}
+	switch {
+	case p.Msg != nil:
+	case !late:
+		l.caughtUpAt = now
+	case now.Sub(l.caughtUpAt) > LongestHiccup || l.Swamped(now): // a short slice that is read in time proves little
+		l.swampedUntil = l.busyUntil
+	}
 }
 
 func (l *Lane) timeArrival(now unit.Instant, sent uint32) (delay int32) {
@@ -127,6 +145,9 @@ func (l *Lane) NewestQueue() time.Duration {
 
 // Busy reports whether this end has lately been slow to read its datagrams. Their delay then says nothing of the path or the other end.
 func (l *Lane) Busy(now unit.Instant) bool { return now < l.busyUntil }
+
+// Swamped reports whether this end has lately been behind with its reading for longer than a hiccup.
+func (l *Lane) Swamped(now unit.Instant) bool { return now < l.swampedUntil }
 
 // LineQueue is Queue, or zero while the delay may be this end's own.
 func (l *Lane) LineQueue(now unit.Instant) time.Duration {

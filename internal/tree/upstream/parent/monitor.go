@@ -74,10 +74,16 @@ func (p *Parent) Diagnose(now unit.Instant) (Trouble, unit.Instant) {
 	if now.Sub(p.ProgressAt) > tuning.StarvedAfter && !p.Ahead(0) {
 		p.isSlow, p.compareAt = false, 0
 	}
+	if l.Busy(now) { // the viewer's own hiccups explain no more delay than they can last
+		starvedAt = starvedAt.Add(lane.LongestHiccup)
+		if stuckAt != unit.Never {
+			stuckAt = stuckAt.Add(lane.LongestHiccup)
+		}
+	}
 	switch {
 	case now >= silentAt:
 		return Silent, unit.Never
-	case l.Busy(now): // another parent would be no faster, and the search would take more of the processor
+	case l.Swamped(now): // another parent would be no faster, and the search would take more of the processor
 		p.owedSince = 0
 		return Healthy, silentAt
 	case now >= stuckAt:
