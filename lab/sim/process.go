@@ -133,7 +133,8 @@ func (p *process) read(packet *wire.Packet, size int) {
 		kept, came := *packet, p.host.now
 		p.pauser.came(came)
 		p.postpone(size, func() {
-			kept.Waited += p.pauser.waited(came, p.host.now)
+			kept.Postdated = p.pauser.waited(came, p.host.now)
+			kept.Waited += kept.Postdated
 			p.read(&kept, size)
 		})
 		return

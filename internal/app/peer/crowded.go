@@ -70,7 +70,7 @@ func (p *Peer) readKept(t time.Time, now unit.Instant) {
 	p.load.count(t, began)
 	for ; len(c.unanswered) > 0 && time.Since(began) < askTime; c.unanswered = c.unanswered[1:] {
 		if d := &c.unanswered[0]; d.Waited(t) <= datagram.StaleAfter {
-			p.take(t, d, 0)
+			p.take(t, d, 0, 0)
 		}
 	}
 }

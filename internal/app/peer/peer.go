@@ -322,12 +322,12 @@ func (p *Peer) deliver(t time.Time, now unit.Instant, o *transport.Opened) {
 	waited := o.Waited(t)
 	p.load.read(t, waited)
 	p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
-	p.take(t, o, waited)
+	p.take(t, o, waited, waited-now.Sub(p.now))
 }
 
-func (p *Peer) take(t time.Time, o *transport.Opened, waited time.Duration) {
+func (p *Peer) take(t time.Time, o *transport.Opened, waited, postdated time.Duration) {
 	p.endpoint.Take(t, o, func(packet *wire.Packet) {
-		packet.Waited = waited
+		packet.Waited, packet.Postdated = waited, postdated
 		if p.filter == nil || !p.filter.Receive(p.now, packet) {
 			p.node.Receive(p.now, packet)
 		}

@@ -46,6 +46,7 @@ type Lane struct {
 	least     int32 // since the last feedback
 	newest    int32
 	echo      uint32
+	postdated time.Duration // of the newest
 
 	busyUntil, swampedUntil unit.Instant
 	caughtUpAt              unit.Instant // when some of the stream was last read without a long wait
@@ -71,7 +72,7 @@ func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
 	l.noteWait(now, p)
 	late = p.Num < l.expect
-	queue, lost := l.aboveBase(l.timeArrival(now, p.Sent)), l.losses.lost
+	queue, lost := l.aboveBase(l.timeArrival(now, p)), l.losses.lost
 	l.uneven.note(now, p.Sent, queue, late)
 	count := uint32(p.Datagrams())
 	l.seen.Got += count
@@ -108,7 +109,12 @@ func (l *Lane) noteWait(now unit.Instant, p *wire.Packet) {
 	}
 }
 
-func (l *Lane) timeArrival(now unit.Instant, sent uint32) (delay int32) {
+// timeArrival returns the packet's delay until now. The path's least delay leaves out the wait in this
+// end's socket, or a peer that pauses would take that for the path's own, and find later queues too short.
+func (l *Lane) timeArrival(now unit.Instant, p *wire.Packet) (delay int32) {
+	sent := p.Sent
+	// Datagrams are read in the order in which they came, whatever a step of the kernel's clock suggests.
+	l.postdated = max(0, min(p.Postdated, l.postdated+now.Sub(l.HeardAt)))
 	if l.baseUntil == 0 {
 		l.first, l.baseUntil = micros(now)-sent, now.Add(baseWindow)
 	}
@@ -117,7 +123,7 @@ func (l *Lane) timeArrival(now unit.Instant, sent uint32) (delay int32) {
 		copy(l.base[1:], l.base[:])
 		l.base[0], l.baseUntil = delay, now.Add(baseWindow)
 	}
-	l.base[0], l.least = min(l.base[0], delay), min(l.least, delay)
+	l.base[0], l.least = min(l.base[0], delay-int32(l.postdated/time.Microsecond)), min(l.least, delay)
 	l.newest, l.echo, l.HeardAt = delay, sent, now
 	return delay
 }

@@ -85,26 +85,31 @@ func (r *round) span(floor unit.Rate) time.Duration {
 	return min(whole, max(fitted, whole/mostCorrection))
 }
 
-// Arrived takes a probe, which has queued on its way for the given time.
-func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue time.Duration) {
+// Read takes a probe that has just been read from a lane. It goes by when the probe came, because a pause of this peer bunches probes up.
+func (t *Timer) Read(now unit.Instant, from wire.ConnID, m *wire.Probe, l *Lane) {
+	t.arrived(now, now.Add(-l.postdated), from, m, l.NewestQueue()-l.postdated)
+}
+
+// arrived takes a probe that came at the given time, and had queued on its way for so long.
+func (t *Timer) arrived(now, at unit.Instant, from wire.ConnID, m *wire.Probe, queue time.Duration) {
 	i := slices.IndexFunc(t.open, func(r round) bool { return r.from == from && r.number == m.Round })
 	if i < 0 {
 		if i = len(t.open); i == maxOpenRounds {
 			return
 		}
-		t.open = append(t.open, round{from: from, number: m.Round, first: now})
+		t.open = append(t.open, round{from: from, number: m.Round, first: at})
 	}
 	r := &t.open[i]
-	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
-	if now.Sub(r.first) <= sameMoment {
+	r.count, r.last, r.due = r.count+1, at, now.Add(roundQuiet)
+	if at.Sub(r.first) <= sameMoment {
 		r.withFirst++
 	}
 	if r.gapAt != 0 {
 		r.afterGap++
 	} else if r.count > 1 && m.Left+1 < r.spacing.lowest {
-		r.gapAt = now
+		r.gapAt = at
 	}
-	r.spacing.add(m.Left, now.Sub(r.first))
+	r.spacing.add(m.Left, at.Sub(r.first))
 	if m.Left == 0 {
 		r.whole, r.queue = true, queue
 	}

@@ -64,6 +64,8 @@ type Packet struct {
 	Sent uint32
 	// Waited is how long a received packet lay in the socket, if the driver knows. It is not on the wire.
 	Waited time.Duration
+	// Postdated is the part of Waited by which the time that the node is given is later than the packet's arrival.
+	Postdated time.Duration
 	// Msg is the message. If it is nil, the packet carries Data.
 	Msg  Message
 	Data Data

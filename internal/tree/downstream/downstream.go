@@ -188,7 +188,7 @@ func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.scheduler.se
 
 // TimeProbe takes a probe from a neighbour that is measuring its upload.
 func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
-	d.auditor.timer.Arrived(now, c.Name(), m, c.NewestQueue())
+	d.auditor.timer.Read(now, c.Name(), m, &c.Lane)
 }
 
 // FastestTimed returns a rate that the node's downlink surely carries, by the bursts that it has timed.
