@@ -198,6 +198,17 @@ func TestBadAcceptLeavesTheDialOpen(t *testing.T) {
 	}
 }
 
+// Children reconnect to a restarted parent without asking, and a parent of another version would misread what they report.
+func TestNoLaneOpensBetweenTwoVersions(t *testing.T) {
+	this, other := newHost(1, broadcast), newHost(2, broadcast)
+	other.handshaker.version++
+	for _, ends := range [][2]*host{{this, other}, {other, this}} {
+		if dialler, dialled := ends[0], ends[1]; dialler.take(dialled.answer(dialler.dialUnder(1), 2)[0]) != nil {
+			t.Errorf("version %d took the Accept of version %d", dialler.handshaker.version, dialled.handshaker.version)
+		}
+	}
+}
+
 func TestFloodedPeerStillOpensLanesOfItsOwn(t *testing.T) {
 	flooded, other := newHost(1, broadcast), newHost(2, broadcast)
 	dial := newHost(3, broadcast).dialUnder(1)

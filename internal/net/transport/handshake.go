@@ -25,8 +25,11 @@ const (
 //
 //	Dial:   e, s
 //	Accept: e, ee, se, s, es
+//
+// The prologue names the protocol's version and the broadcast, so two peers that differ in either get no keys, and read none of each other's messages.
 type handshaker struct {
 	static    *ecdh.PrivateKey
+	version   uint8
 	broadcast ed25519.PublicKey
 }
 
@@ -37,7 +40,7 @@ type pendingDial struct {
 }
 
 func newHandshaker(key ed25519.PrivateKey, broadcast ed25519.PublicKey) *handshaker {
-	return &handshaker{static: must(ecdh.X25519().NewPrivateKey(identity.ExchangeKey(key))), broadcast: broadcast}
+	return &handshaker{static: must(ecdh.X25519().NewPrivateKey(identity.ExchangeKey(key))), version: wire.Version, broadcast: broadcast}
 }
 
 // claimedID is whom a Dial names. The first sealed datagram proves it.
@@ -49,7 +52,7 @@ func (h *handshaker) newState(dialler bool, diallerName wire.ConnID, ephemeral i
 		Pattern:       noise.HandshakeIX,
 		Initiator:     dialler,
 		Random:        ephemeral,
-		Prologue:      binary.BigEndian.AppendUint32(slices.Concat([]byte(prologue), h.broadcast), uint32(diallerName)),
+		Prologue:      binary.BigEndian.AppendUint32(slices.Concat([]byte(prologue), []byte{h.version}, h.broadcast), uint32(diallerName)),
 		StaticKeypair: pairOf(h.static),
 	}))
 }

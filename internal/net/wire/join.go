@@ -11,8 +11,8 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
-// Version is the protocol's. An origin answers another version with Outdated.
-const Version = 6
+// Version is the protocol's. An origin answers another version with Outdated, and no lane opens between two versions.
+const Version = 7
 
 // Purpose is why a peer asks.
 type Purpose uint8
