@@ -20,7 +20,9 @@ type HeadroomTest struct {
 	burst    Prober
 	answered []bool
 	received int
-	best     unit.Rate // that any answer has shown, if no probe was lost
+	// overdue counts the probes that a pause has put off until the last ones. The socket may send those in any order, as they go to different neighbours.
+	overdue int
+	best    unit.Rate // that any answer has shown, if no probe was lost
 }
 
 // NewHeadroomTest starts a test at the given rate, with two or more neighbours.
@@ -41,6 +43,12 @@ func (t *HeadroomTest) GiveUpAt() unit.Instant { return t.burst.GiveUpAt() }
 
 // Next returns the next probe, and the index of the neighbour to send it to.
 func (t *HeadroomTest) Next(now unit.Instant) (int, *wire.Probe) {
+	if now != t.burst.endedAt {
+		t.overdue = 0
+	}
+	if now.Sub(t.Due()) >= probeStep {
+		t.overdue++
+	}
 	m, neighbours := t.burst.Next(now), len(t.answered)
 	if left := int(m.Left); left >= neighbours {
 		return 1 + left%(neighbours-1), m
@@ -67,7 +75,7 @@ func (t *HeadroomTest) Answered(neighbour int, m *wire.Probed) (upload unit.Rate
 		// Its last probe was followed by those of the neighbours before it, which its delay says nothing of.
 		bytes := (t.burst.count - neighbour) * probeSize
 		stalled := max(0, t.burst.endedAt.Sub(t.burst.began)-t.burst.rate.Time(t.burst.count*probeSize))
-		t.best = max(t.best, unit.RateOf(bytes, t.burst.rate.Time(bytes)+stalled+m.Queue))
+		t.best = max(t.best, unit.RateOf(max(0, bytes-t.overdue*probeSize), t.burst.rate.Time(bytes)+stalled+m.Queue))
 	}
 	if slices.Contains(t.answered, false) {
 		return 0, false
