@@ -23,7 +23,7 @@ describes the product as it is today.
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)
 - [An encoder that is late, and one whose clock drifts](source-backlog.md)
-- [An encoder's queue gets a date](encoder-queues.md)
+- [An encoder's queue gets a date](encoder-queues.md), and [what ingest may drop or publish](what-ingest-may-drop.md)
 - [All the time that a picture is held counts as its age](held-pictures.md)
 - [Each second that an encoder hands over is archived, lost or unknown](accounting-for-seconds.md)
 - [The end of a replay](replay-end.md), and [its breaks](replay-breaks.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/slicer"
+	"umbra/lab/knownbug"
 )
 
 // earliest is the time from which the Sink takes a chunk to be, when it asks whether that was off air.
@@ -146,4 +147,20 @@ func TestAnEncoderThatIsBehindFromItsStartPassesForNoYoungerThanItIs(t *testing.
 			}
 		})
 	}
+}
+
+// Such a line gains less in a second than a healthy encoder's pictures jitter, and their sizes say nothing.
+func TestAnUnknownEncodersQueueOfEqualPicturesOnAFullLinePassesForNoYoungerThanItIs(t *testing.T) {
+	t.Parallel()
+	const queued = 14
+	film := evenFilm(t, 5, 100)
+	var seen error
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		r.connect("", film, draining(queued, 1.03))
+		if younger := r.made()[0].earliest().Sub(began.Add(-queued * time.Second)); younger > noticeable {
+			seen = fmt.Errorf("its first second passes for %v younger than it is", younger)
+		}
+	})
+	knownbug.Open(t, "An origin can take an encoder's queue for live video if it has never had that encoder, the line is within 5% of the stream's rate, and all pictures are of one size.", seen)
 }

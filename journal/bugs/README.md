@@ -719,6 +719,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The origin uploaded held seconds that its keepers still had](uploading-what-keepers-have.md)
 - [An older POST /source took over from a newer one](older-post-takes-over.md)
 - [A caller that had given up was let in after its wait](abandoned-caller-acts-after-its-wait.md)
+- [The Archive page wrote its offer of the replay once](archive-page-offers-an-old-replay.md)
 - [A console that was open through a restart threw its token away](console-drops-a-held-token.md)
 - [An origin that held its secrets took a replaced token that it had once printed](held-origin-takes-a-printed-token.md)
 - [After "Keep the old stream key", a removed telescope's key came back](newcomers-release-held-telescopes.md)
@@ -728,3 +729,32 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [add published a station's key inside a plain image of a card](plain-disk-image-is-published.md)
 - [An origin in the wrong folder warned nobody](origin-in-the-wrong-folder.md)
 - [The recipe for two origins left the first one with no feed](backup-recipe-lacks-rtmp.md)
+- [`close` shut out the last frames of a watch on a large folder](close-cuts-off-a-large-watch.md)
+- [`close` named keepers that were running](close-names-keepers-that-are-up.md)
+- [After a long show, a closed archive could not be listed through slow keepers](closed-long-show-fails-every-list.md)
+- [A cut away from a long exposure lost its commentary](cut-drops-an-exposures-sound.md)
+- [An origin that heard nobody confirmed its controls](cut-off-console-confirms-controls.md)
+- [Going back took the viewer's store for the show](going-back-takes-its-store-for-the-show.md)
+- [A hung camera in reserve got pictures of a break archived](hung-reserve-archives-a-break.md)
+- [A watch on a large folder missed frames with no word](large-watch-misses-frames.md)
+- [A large withdrawal let an outdated keeper bring an earlier one back](large-withdrawal-revives-an-earlier-one.md)
+- [An encoder that began behind passed for live](late-encoder-passes-for-live.md)
+- [A slow upload lost the replay of a long show](long-replay-loses-the-show.md)
+- [A new keeper waited for dead peers, and nothing was archived meanwhile](new-keeper-waits-for-dead-peers.md)
+- [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
+- [A pause moved by a second](pause-moves-after-a-burst.md)
+- [A paused client blamed the network](paused-client-blames-the-network.md)
+- [The chosen telescope's queue was thrown away after a restart, or behind another's](queue-finds-no-hole.md)
+- [A replay stayed short for minutes after a drop](replay-stays-short-after-a-drop.md)
+- [Resting keepers were called 36 s late](resting-keepers-are-called-late.md)
+- [A queue on a tight or stalling line published a break](slow-queue-publishes-a-break.md)
+- [A viewer of the small picture knew no keeper](small-picture-knows-no-keeper.md)
+- [The stand-in stayed on air after an outage of all telescopes](stand-in-stays-after-an-outage.md)
+- [A file, or a slow camera, was taken for a queue](start-is-taken-for-a-queue.md)
+- [A station kept the archive open though it had delivered everything](station-owes-what-it-has-delivered.md)
+- [The status said that nothing was owed just before `export` said that something was](status-lags-the-origins-debt.md)
+- [One stray timestamp in sixty halved the show's speed](stray-timestamp.md)
+- [Taps went astray on a phone that was held sideways](taps-on-a-phone-held-sideways.md)
+- [After the end, pages uploaded with no notice and no switch](upload-with-no-notice-after-the-end.md)
+- [A watch passed over a folder that it could not list](watch-passes-over-an-unlisted-folder.md)
+- [A yes from before the page was connected held on the next network](yes-before-the-address.md)

@@ -1,0 +1,15 @@
+# A queue on a tight or stalling line published a break
+
+**Found by** an outside test of encoders. After a restart with `--reopen`, viewers played 9 s of the break and called pictures of 16 s live, and the archive kept them. It took a line with a tenth to spare, or a stall of 2 s in the drain.
+
+**Cause.** The look at a new connection took a gain of under 20% for real time, and took a silence for the queue's end. The restart had cost the origin the dates of the earlier connection.
+
+**Fix.** The origin keeps each encoder's epoch in `encoders.json`. An encoder that it does not know must be level for a second, and must not be paced by its bytes. A look that ends while the lead still moves leaves every picture in doubt. [The design](../what-ingest-may-drop.md) has the other options.
+
+The slicer dropped a doubtful second uncounted if the break was over a minute long. It now sets aside each one that came on air. That was found by reading.
+
+**Wrong turns.** The doubt first ended when the lead had not risen for 4 s, which a stall of 6 s also brings about. It now needs 4 s of pictures that are on time.
+
+**Tests.** TestAQueueHasItsTrueDatesAfterARestart, TestNoPictureOfAnUnknownEncodersQueuePassesForYoungerThanItIs and TestWhatOnlyMayHaveWaitedSinceATimeOffAirIsNeverDroppedUncounted.
+
+**Cost.** Such a look lasts up to half a second longer. One case stays a known issue.
