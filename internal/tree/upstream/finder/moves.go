@@ -101,7 +101,8 @@ func (f *Finder) MakeRoom(now unit.Instant) {
 	if !slices.ContainsFunc(f.Parent.Fallbacks.All(), suits) && !slices.ContainsFunc(n.Position.Outside.All(), suits) {
 		return
 	}
-	if f.roomAt != 0 {
+	// A server stays, or it would hang its whole branch on a home's line for the sake of one slot.
+	if isServer := n.Conns.NAT.Server && n.Uplink.Declared(); f.roomAt != 0 && !isServer {
 		offers := slices.DeleteFunc(append(f.Parent.Fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool { return !suits(o) })
 		f.move(now)
 		f.Consider(offers...)
