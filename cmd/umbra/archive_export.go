@@ -133,7 +133,7 @@ func (p *picked) export(out string, numbers numbering, continues []bool, notes [
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	var written []chain.Place
 	var sounds soundLedger
-	hasLast, steps := false, stepFinder{clocks: numbers.clocks, cuts: cutsIn(&p.records), notes: notes}
+	hasLast, steps := false, newStepFinder(numbers.clocks, &p.records, notes)
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)

@@ -32,17 +32,21 @@ type stepBack struct {
 	by  time.Duration
 	// asDirected says that the operator cut there, to a telescope whose line is that much slower. Any such cut has this step.
 	asDirected bool
+	// unsure says that two origins gave the dates, and that their lines may account for the step.
+	unsure bool
 }
 
 // stepFinder takes the chunks in the file's order. It leaves the joins of two origins' live chunks to the notes of package chain,
-// unless those say nothing of a long step.
+// unless those say nothing of a long step, or of one to another telescope.
 type stepFinder struct {
 	clocks chain.Clocks
 	cuts   []director.ChoiceDate // the operator's, which the file has not come to yet
-	notes  []chain.Note
-	last   chain.Place
-	span   time.Duration // from the first picture of last to its last
-	found  []stepBack
+	// changes are all those of the telescope on air.
+	changes []director.ChoiceDate
+	notes   []chain.Note
+	last    chain.Place
+	span    time.Duration // from the first picture of last to its last
+	found   []stepBack
 }
 
 // add takes the next chunk. continues is as in chain.Part.
@@ -58,12 +62,21 @@ func (f *stepFinder) add(next chain.Place, data []byte, continues bool) {
 		directed := !isTakeover && f.passCuts()
 		ahead, compared := f.clocks.Ahead(next, last.Clock())
 		back := last.Time.Add(f.span).Sub(next.Time) + ahead
-		leftToNotes := isTakeover && (back <= longestLineDelay || f.notesDoubt(last) || f.notesDoubt(next))
+		unsure := isTakeover && back <= longestLineDelay
+		leftToNotes := unsure && !f.changesTelescope(next) || isTakeover && (f.notesDoubt(last) || f.notesDoubt(next))
 		if compared && back >= leastStepBack && !leftToNotes {
-			f.found = append(f.found, stepBack{next.Seq, back, directed && back <= longestLineDelay})
+			f.found = append(f.found, stepBack{next.Seq, back, directed && back <= longestLineDelay, unsure})
 		}
 	}
 	f.last, f.span = next, (content.Video[len(content.Video)-1].DTS - content.Video[0].DTS).Duration()
+}
+
+// changesTelescope reports whether another telescope went on air at about the time of a chunk.
+func (f *stepFinder) changesTelescope(p chain.Place) bool {
+	return slices.ContainsFunc(f.changes, func(change director.ChoiceDate) bool {
+		ahead, compared := f.clocks.Ahead(p, change.Clock)
+		return compared && p.Time.Add(-ahead).Sub(change.At).Abs() <= longestCutWait
+	})
 }
 
 // notesDoubt reports whether a note says that the run of a chunk has no plain place in the show.
@@ -87,18 +100,18 @@ func (f *stepFinder) passCuts() (isRecent bool) {
 	return isRecent
 }
 
-// cutsIn returns when the operator cut to another telescope.
-func cutsIn(records *catalogue.Records) []director.ChoiceDate {
+func newStepFinder(clocks chain.Clocks, records *catalogue.Records, notes []chain.Note) stepFinder {
 	var decided []decision.Decision
 	for _, s := range records.Settings() {
 		decided = append(decided, s.Decided())
 	}
-	return director.ChoicesAmong(decided).Cuts().Dates()
+	choices := director.ChoicesAmong(decided)
+	return stepFinder{clocks: clocks, cuts: choices.Cuts().Dates(), changes: choices.Changes().Dates(), notes: notes}
 }
 
 func (p *picked) reportStepsBack(steps []stepBack) {
 	for _, s := range steps {
-		if !s.asDirected {
+		if !s.asDirected && !s.unsure {
 			p.doubt(errStepsBack)
 		}
 		by := s.by.Round(100 * time.Millisecond)

@@ -101,3 +101,16 @@ func TestExportNamesALongStepBackBetweenTwoOrigins(t *testing.T) {
 		}
 	}
 }
+
+// The backup takes over with a reserve that only it gets, from a keyframe that is 2 s older than the last picture.
+func TestExportNamesAShortStepBackToAnotherTelescopeAtATakeover(t *testing.T) {
+	data := recut.Cut{To: 10}.Chunk(t)
+	for changedAt, named := range map[unit.Instant]bool{12e9: true, 60e9: false} {
+		f := stepFinder{clocks: chain.Clocks{}, changes: []director.ChoiceDate{{At: changedAt}}}
+		f.add(chain.Place{Moment: chunk.Moment{Seq: chunk.Number(1, 7), Time: 10e9}}, data, false)
+		f.add(chain.Place{Moment: chunk.Moment{Seq: chunk.Number(2, 900), Time: 9e9}}, data, false)
+		if len(f.found) == 1 != named {
+			t.Errorf("with a change of telescope at %v, the steps back are %v", changedAt.Sub(0), f.found)
+		}
+	}
+}

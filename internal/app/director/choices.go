@@ -160,6 +160,16 @@ func (choices Choices) Cuts() Choices {
 	return slices.DeleteFunc(slices.Clone(choices), func(c choice) bool { return !c.isCut })
 }
 
+// Changes returns those that are of another telescope than the one before.
+func (choices Choices) Changes() (changes Choices) {
+	for i := 1; i < len(choices); i++ {
+		if !strings.EqualFold(choices[i].telescope, choices[i-1].telescope) {
+			changes = append(changes, choices[i])
+		}
+	}
+	return changes
+}
+
 // Dates returns when each choice was made.
 func (choices Choices) Dates() (dates []ChoiceDate) {
 	for _, c := range choices {
