@@ -69,3 +69,22 @@ func TestAReplayHasThePicturesOfAnExportAfterAGap(t *testing.T) {
 		}
 	}
 }
+
+// The origin was restarted during a break, and the new run's first chunk has a keyframe inside.
+func TestAReplayGoesOnAtAKeyframeInsideTheFirstChunkOfARun(t *testing.T) {
+	replay, chunks := Replay{}, map[uint64][]byte{}
+	for i, cut := range []recut.Cut{{Epoch: 1, To: 3}, {Epoch: 3, From: 7, To: 14}, {Epoch: 3, From: 14, To: 20}, {Epoch: 3, From: 20, To: 30}} {
+		chunks[cut.Seq(i)] = cut.Chunk(t)
+		replay.Entries = append(replay.Entries, Entry{Seq: cut.Seq(i), Time: epoch.Add(time.Duration(cut.From) * time.Second / 10), Keyframe: cut.From%10 == 0})
+	}
+	replay.Load = func(_ context.Context, seq uint64) ([]byte, error) { return chunks[seq], nil }
+	names := regexp.MustCompile(`\d+[.a-z]*\.m4s`).FindAllString(replay.fetch("replay.m3u8"), -1)
+	for _, name := range names {
+		if data := replay.fetch(name); !strings.Contains(data, "moof") {
+			t.Errorf("%s gives %.80q", name, data)
+		}
+	}
+	if len(names) != len(chunks) {
+		t.Errorf("the playlist has %q", names)
+	}
+}

@@ -39,9 +39,20 @@ func (rp Replay) withoutStrays(from, to int) Replay {
 		}
 		later := rp.Entries[i+1 : min(i+1+maxStrays, len(rp.Entries))]
 		strays := 1 + slices.IndexFunc(later, func(e Entry) bool { return e.Keyframe || rp.joined(rp.Entries[i-1].Seq, e.Seq) })
+		if inner := slices.IndexFunc(rp.Entries[i:i+strays], rp.hasKeyframeBeyond(rp.Entries[i-1])); inner >= 0 && rp.Entries[i+strays].Keyframe {
+			strays = inner // withInnerKeyframes goes on there
+		}
 		rp.Entries = slices.Concat(rp.Entries[:i], rp.Entries[i+strays:])
 	}
 	return rp
+}
+
+// hasKeyframeBeyond returns a test of whether an entry that has been read has a keyframe inside it which the last one lacks.
+func (rp Replay) hasKeyframeBeyond(last Entry) func(Entry) bool {
+	return func(e Entry) bool {
+		c := rp.read[e.Seq]
+		return c.FirstKeyframe() > 0 && c.FromKeyframe(nil).BeginsWithin(rp.read[last.Seq].Video) == 0
+	}
 }
 
 // addsNothing reports whether entry i is a lone chunk of its run, whose pictures are all in the entries beside it.

@@ -142,6 +142,11 @@ func (s *Server) segments(load func(*http.Request, chunk.Picture, uint64) ([]byt
 		}
 		seg := s.feed(name, seek, picture, seq, data)
 		if seg == nil {
+			if rest := fromInnerKeyframe(seq, data, func(seq uint64) ([]byte, error) { return load(r, picture, seq) }); rest != nil {
+				seg = s.feed(name, seek, picture, seq, rest)
+			}
+		}
+		if seg == nil {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
