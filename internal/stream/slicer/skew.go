@@ -77,6 +77,9 @@ func (k *skew) later() time.Duration {
 	return 0
 }
 
+// Later returns how much later this origin gets the source than the other one, or zero.
+func (b *Buffer) Later() time.Duration { return max(0, b.skew.later()) }
+
 // reconnected forgets the samples, since a new connection may be as late as the last or not.
 func (k *skew) reconnected(now unit.Instant) {
 	k.former, k.replacedAt, k.samples = max(k.later(), k.maybeLater(now)), now, [2]time.Duration{}

@@ -69,8 +69,12 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	if s.counted && b.Relieving {
 		oldest = max(oldest, maxRelieved)
 	}
-	// Viewers who have waited at a pause in the other origin's later feed get all that has come here meanwhile.
-	awaited := func(t *Take) bool { return b.Awaited && now.Sub(t.came) < maxSkew+2*chunkTime }
+	// Viewers who have waited at a pause in the other origin's later feed get all that has come here meanwhile, unless it was too old when it came.
+	tooOld := func(t *Take) bool { return t.came.Sub(t.Made) > oldest+t.Burst }
+	awaited := func(t *Take) bool { return b.Awaited && now.Sub(t.came) < maxSkew+2*chunkTime && !tooOld(t) }
+	if b.Awaited && slices.ContainsFunc(takes[next:], tooOld) {
+		oldest -= maxResumed - BudgetBurst // of an encoder's queue, viewers get only what the budget lets out at once
+	}
 	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest && !awaited(takes[next]) {
 		next++
 	}

@@ -123,3 +123,19 @@ func TestALateTakeoverArchivesWhatNoOriginHasSigned(t *testing.T) {
 		}
 	}
 }
+
+// The encoder's line to both origins was down for 20 s, and its queue reaches this one first, within 2 s.
+func TestATakeoverShowsOnlyTheEndOfAQueue(t *testing.T) {
+	buffer, dropped := Buffer{Awaited: true, Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
+	now := dropped.Add(20 * time.Second)
+	for i := range 22 {
+		buffer.Begin(now, Start{Keyframe: true, Made: min(now, dropped.Add(time.Duration(i)*time.Second)), After: time.Second})
+		buffer.Write([]byte{byte(i)})
+		buffer.End()
+		now = now.Add(90 * time.Millisecond)
+	}
+	plan := buffer.Succeed(now, 7, chunk.Number(7, 101), dropped.Add(-time.Second), false)
+	if age := now.Sub(plan.shown[0].Made); age > BudgetBurst || len(plan.unshown)+len(plan.shown) != 22 {
+		t.Errorf("viewers get %d chunks, from %v ago, and the archive %d more", len(plan.shown), age, len(plan.unshown))
+	}
+}

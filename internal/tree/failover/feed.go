@@ -91,6 +91,9 @@ func (f *Feed) slicer() *slicer.Slicer {
 	return f.node.origin.Slicer
 }
 
+// Later is that of slicer.Buffer.
+func (f *Feed) Later() time.Duration { return f.buffer.Later() }
+
 // Connected says that the source's next chunk is the first of a new connection.
 func (f *Feed) Connected() {
 	f.connected = true
