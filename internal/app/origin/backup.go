@@ -101,6 +101,7 @@ func (o *origin) changeDuty(acting bool, why failover.Cause) {
 	o.Health.Clear("took-over")
 	o.showSwitches(acting)
 	if !acting {
+		o.gaveWay = time.Now()
 		o.Log.Info("standing by", "because", why)
 		return
 	}

@@ -53,10 +53,31 @@ func (o *origin) standsBy() (standsBy bool) {
 	return standsBy
 }
 
+// airingAtStandby says what a file of sound was to the show, at an origin that has stood by since gaveWay and gets the source so much later than the other.
+// Both origins go by who acted when the earlier feed came to the file's end, so one of them answers for it.
+func airingAtStandby(of ingest.SoundSource, gaveWay, now time.Time, later time.Duration) sent.Fate {
+	switch half := of.Since.Add(of.Until.Sub(of.Since) / 2); {
+	case gaveWay.After(now.Add(-later)):
+		return sent.Wanted
+	case later == 0 && gaveWay.After(half) && gaveWay.Before(of.Until):
+		return sent.Doubtful // most of it was on air here, and the other origin may not have had it
+	}
+	return sent.Unwanted
+}
+
 // Keep implements ingest.Leftovers.
 func (l *ownLeftovers) Keep(name string, data []byte, of ingest.SoundSource) {
-	if l.origin.standsBy() {
-		l.Folder.Keep(leftovers.OffAirPrefix+name, data)
+	airing := sent.Wanted
+	l.origin.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {
+		if node.Acting() == nil {
+			airing = airingAtStandby(of, l.origin.gaveWay, time.Now(), node.Feed.Later())
+		}
+	})
+	if airing == sent.Unwanted {
+		name = leftovers.OffAirPrefix + name
+	}
+	if airing != sent.Wanted {
+		l.Folder.Keep(name, data)
 		return
 	}
 	from := of.Since

@@ -89,6 +89,7 @@ type origin struct {
 	small      *shrinker.Shrinker
 	ingest     *ingest.Ingest
 	leftovers  *ownLeftovers
+	gaveWay    time.Time // when it last stopped acting; the peer's lock guards it
 	listening  listening
 	senders    *receiver.Receiver
 	director   *director.Director

@@ -77,8 +77,9 @@ func (k *skew) later() time.Duration {
 	return 0
 }
 
-// Later returns how much later this origin gets the source than the other one, or zero.
-func (b *Buffer) Later() time.Duration { return max(0, b.skew.later()) }
+// Later returns how much later this origin gets the source than the other one. It is negative if this feed is the earlier,
+// and zero if the two are level or of different sources.
+func (b *Buffer) Later() time.Duration { return b.skew.later() }
 
 // reconnected forgets the samples, since a new connection may be as late as the last or not.
 func (k *skew) reconnected(now unit.Instant) {
