@@ -78,6 +78,7 @@ func (r *Registrar) Status() Status {
 	_, report, inTouch := r.other()
 	s.ChunksSetAside = r.stream.feed.offAir.setAside.Load() + report.Besides.SetAside
 	if !s.Closed {
+		r.noteOwnDebt() // or a file that came since the last round would be owed only after this has said that nothing is
 		s.Owing = r.debtors(inTouch, rpc.Unarchived{})
 	}
 	s.ChunksWaiting, s.WaitingAtOther, s.Paired = waiting+atOther, atOther, r.takeoverIsSafe()
