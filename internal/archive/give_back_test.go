@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -76,5 +78,35 @@ func TestTheOriginTakesBackARunWhoseStartItDoesNotKnow(t *testing.T) {
 	}
 	if must(t, viewer.peer.GiveBack(t.Context(), kept)); sent != len(played) {
 		t.Errorf("it asks for %d chunks again", sent-len(played))
+	}
+}
+
+// The backup has been off since a rehearsal. The signer of chunk 2 had not heard of the end that was decided since.
+func TestAnOriginThatHasHadABackupTakesBackWhatWasSurelyOnAir(t *testing.T) {
+	const reopened = unit.Instant(5)
+	s := newSwarm(t, 3)
+	s.awaitViewers()
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.archived(s.show(1, noise(1000), s.keepers))
+	backup.stop()
+	s.origin.stop()
+	s.origin.start()
+	s.origin.origin.NoteEnd(reopened)
+	s.origin.origin.Played(chunk.SliceHeader{Run: 7, Seq: 3, Index: 9, Marks: chunk.Last})
+
+	viewer := s.newHost("viewer")
+	viewer.cfg.KeepBytes = 0
+	viewer.start()
+	sent := map[uint64]int{}
+	kept := func(seq uint64) *chunk.Chunk {
+		sent[seq]++
+		link := chain.Record{KnownEnd: map[uint64]unit.Instant{3: reopened}[seq]}.Link()
+		return chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: seq, Time: 1e18, Flags: chunk.Keyframe, Link: link}, [][]byte{noise(1000)})
+	}
+	s.await("it asks", func() bool { return viewer.peer.GiveBack(t.Context(), kept) == nil && len(sent) > 0 })
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, 3))
+	if must(t, viewer.peer.GiveBack(t.Context(), kept)); len(sent) != 2 || sent[2] != 2 || sent[3] != 1 {
+		t.Errorf("it has asked for %v, and should still lack chunk 2 alone", sent)
 	}
 }

@@ -9,11 +9,12 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
 // Viewers keep what they have played, with the origin's signature. So anybody may give back a chunk that the origin counts as lost.
-// Two origins take none, since a viewer may have played what one of them signed after the other had ended the show.
+// Two origins take only those whose signer knew of the last end or reopening, since a viewer may have played what one signed after the other had ended the show.
 
 // mostUncounted is more chunks than a viewer keeps for its page.
 const mostUncounted = 1000
@@ -65,7 +66,7 @@ func (s *stream) serveViewers() {
 }
 
 func (s *stream) wantedBack() (refs []rpc.ChunkRef) {
-	if s.checkpointer.isPaired() || s.Closed() {
+	if s.Closed() {
 		return nil
 	}
 	refs = s.uncounted.wanted()
@@ -91,6 +92,9 @@ func (s *stream) takeBack(_ context.Context, from rpc.Contact, whole rpc.WholeCh
 	}
 	if sha256.Sum256(whole.Data) != c.Hash || c.Verify(s.Link.Key, c.Sig) != nil {
 		return none, fmt.Errorf("%w: the origin did not sign that chunk", rpc.ErrRefused)
+	}
+	if s.checkpointer.isPaired() && chain.RecordOf(c.Link).KnownEnd < s.feed.LastEnd() {
+		return none, nil
 	}
 	if err = s.spool.restore(&chunk.Chunk{Header: c.Header, Parts: [][]byte{whole.Data}}); err == nil {
 		s.uncounted.noteBack(c.Ref())

@@ -29,10 +29,10 @@ func (f *Feed) wasDropped(seq uint64) bool {
 }
 
 // countPlayed marks those chunks as lost. It waits until keepers have had time to supply them, and while three hosts that may
-// have archived them are unheard. With two origins, the other one archives those seconds or reports them.
+// have archived them are unheard. With two origins, the other one may have those seconds, so they are only asked for.
 func (s *stream) countPlayed(tick int) {
 	h := s.feed.played.Load()
-	if h == nil || *h == s.counted || tick <= membership.SettleTicks || !s.Freshness.CaughtUp() || s.Recovering() || s.checkpointer.isPaired() {
+	if h == nil || *h == s.counted || tick <= membership.SettleTicks || !s.Freshness.CaughtUp() || s.Recovering() {
 		return
 	}
 	if s.diskCheck.isPending() && areQuorum(s.unheardSinceDisk()) {
@@ -51,12 +51,15 @@ func (s *stream) countPlayed(tick int) {
 	if h.Marks&chunk.Last == 0 {
 		last-- // nobody need have had the whole of it
 	}
+	if s.counted = *h; s.checkpointer.isPaired() {
+		s.uncounted.want(h.Run, min(first, last+1), last+1)
+		return
+	}
 	for seq := first; seq <= last && seq < first+maxSpooled; seq++ {
 		if !s.feed.wasDropped(seq) {
 			s.spool.markLost(catalogue.ChunkName(h.Run, seq))
 		}
 	}
-	s.counted = *h
 }
 
 // newestKnown returns the highest number in a range that is archived, waits or is counted as lost, or zero.
