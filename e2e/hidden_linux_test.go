@@ -316,7 +316,10 @@ func TestTheConsoleSaysWhyServersDoNotForwardAndTheShowResumesWithOne(t *testing
 
 func TestAHiddenOriginRefusesFlagsThatCannotWork(t *testing.T) {
 	t.Parallel()
+	first := startOrigin(t)
+	key, _, _ := strings.Cut(first.Link, "@")
 	for want, args := range map[string][]string{
+		"does not show whether the first": {"--data", folderWithKeyOf(t, first), "--backup", key + "@127.0.0.1:7401/entry/127.0.0.1:7400"},
 		"give only one of them":           {"--server", "127.0.0.1", "--advertise", "127.0.0.1"},
 		"another server cannot be at":     {"--server", "127.0.0.1:7400,127.0.0.1:7402"},
 		"needs the next two ports":        {"--server", "127.0.0.1:65535"},

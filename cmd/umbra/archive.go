@@ -92,7 +92,6 @@ func newArchiveLink() *cobra.Command {
 				err = link.CheckKeepers()
 			}
 			if s.edition == nil {
-				link.Entries = s.link.Entries // those who watch the replay meet there
 			}
 			text := link.String()
 			if s.edition != nil {

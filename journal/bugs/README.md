@@ -719,7 +719,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The origin uploaded held seconds that its keepers still had](uploading-what-keepers-have.md)
 - [An older POST /source took over from a newer one](older-post-takes-over.md)
 - [A caller that had given up was let in after its wait](abandoned-caller-acts-after-its-wait.md)
+- [The archive's calls changed, and their version did not](archive-calls-changed-without-a-version.md)
 - [The Archive page wrote its offer of the replay once](archive-page-offers-an-old-replay.md)
+- [A backup guessed from its link whether to hide](backup-guesses-whether-to-hide.md)
 - [A console that was open through a restart threw its token away](console-drops-a-held-token.md)
 - [An origin that held its secrets took a replaced token that it had once printed](held-origin-takes-a-printed-token.md)
 - [After "Keep the old stream key", a removed telescope's key came back](newcomers-release-held-telescopes.md)
@@ -741,6 +743,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An encoder that began behind passed for live](late-encoder-passes-for-live.md)
 - [A slow upload lost the replay of a long show](long-replay-loses-the-show.md)
 - [A new keeper waited for dead peers, and nothing was archived meanwhile](new-keeper-waits-for-dead-peers.md)
+- [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)

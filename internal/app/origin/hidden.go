@@ -25,6 +25,10 @@ func (o *origin) chooseServers() error {
 	}
 	if o.cfg.Backup != nil && len(o.cfg.Advertise) == 0 {
 		o.behind = forward.ServersIn(*o.cfg.Backup)
+		// An open origin may have the port after an entry peer's by chance. A hidden one that expects a backup names the next too.
+		if o.hidden() && len(o.cfg.Servers) == 0 && !slices.Contains(o.cfg.Backup.Origins, forward.Backup.Doors(o.behind)[0]) {
+			return fmt.Errorf("the link does not show whether the first origin stays behind the server %v: give --server %[1]v if it does, or else --advertise with this computer's address", o.behind[0])
+		}
 	}
 	for _, text := range o.cfg.Servers {
 		server, err := advertised(text, invite.UsualPort)

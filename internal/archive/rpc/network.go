@@ -215,7 +215,7 @@ const linkKeepers = 16
 // Link returns an archive link that names the first keepers, one to a host. Those that are open in both address
 // families are there twice, since the link's user may have only one.
 func (n *Network) Link(keepers []*placement.Keeper) invite.Link {
-	link := invite.Link{Key: n.link.Key, Origins: n.link.Origins}
+	link := invite.Link{Key: n.link.Key, Origins: n.link.Origins, Entries: n.link.Entries}
 	inFamily := map[bool]int{} // by whether it is IPv6
 	add := func(a invite.Address) {
 		ip, _ := a.IP()

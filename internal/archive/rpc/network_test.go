@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,4 +115,13 @@ func TestADeadOriginDelaysAQuestionToTheOtherOnlyALittle(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A backup that is given this link must see that the origin stays behind those servers.
+func TestAnArchiveLinkKeepsTheServers(t *testing.T) {
+	servers := []invite.Address{{Host: "11.0.0.1", Port: 7400}}
+	n := NewNetwork(invite.Link{Origins: []invite.Address{{Host: "11.0.0.1", Port: 7401}}, Entries: servers})
+	if link := n.Link(nil); !slices.Equal(link.Entries, servers) {
+		t.Errorf("it names the servers %v", link.Entries)
+	}
 }

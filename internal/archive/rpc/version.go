@@ -11,7 +11,7 @@ import (
 
 // version is that of the calls and their messages. A handshake agrees on the highest version that both ends
 // have heard of. If that is an earlier one, the later end takes no call and makes none, and says why.
-const version = 5
+const version = 6
 
 var (
 	// ErrUpgrade is a peer's answer that this program is older than it.

@@ -416,3 +416,22 @@ func FuzzDatagrams(f *testing.F) {
 		}
 	})
 }
+
+// The first server still has its tunnel, but nothing from its spare port gets to the keeper.
+func TestASparePortMovesToAServerThroughWhichItsPeerAnswers(t *testing.T) {
+	w := newWorld(1, rightPass, rightPass, rightPass)
+	o := w.origins[0]
+	acks := o.OpenSparePort()
+	door, working := Door{Spare: acks.name}, w.servers[2]
+	for range 60 {
+		before := len(working.sent[door])
+		w.send(o, acks.To(keeper), "ack?")
+		if len(working.sent[door]) > before {
+			working.ReceiveAtDoor(w.now, door, datagram.Path{Remote: keeper}, []byte("ack"))
+		}
+		w.run(time.Second)
+	}
+	if first := len(w.servers[0].sent[door]); first < 5 || len(o.got) < 45 {
+		t.Errorf("the first server was tried for %d s, which must outlast a handshake, and %d of 60 calls were answered", first, len(o.got))
+	}
+}

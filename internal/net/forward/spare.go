@@ -1,9 +1,11 @@
 package forward
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/datagram"
@@ -17,6 +19,8 @@ const (
 	// maxSpares are open on a server. The origin keeps one for acks, and uses up to 16 at once to test keepers' routers.
 	maxSpares  = 64
 	spareBytes = 4
+	// A peer that leaves a spare port unanswered for nextServerAfter is called through the next server. That outlasts a handshake.
+	nextServerAfter = 6 * time.Second
 )
 
 // madeUp is IPv6's range for what is to be discarded.
@@ -40,6 +44,8 @@ type SparePort struct {
 type spareWay struct {
 	peer netip.AddrPort
 	by   *tunnel // nil before the first datagram
+	// askedAt is when the first datagram since the peer's last one was sent, or zero.
+	askedAt unit.Instant
 }
 
 // OpenSparePort returns a port that no peer has seen.
@@ -67,7 +73,7 @@ func (p *SparePort) To(peer netip.AddrPort) netip.AddrPort {
 // Close forgets the port. The servers close theirs when they need the room.
 func (p *SparePort) Close() { delete(p.origin.spares, p.name) }
 
-// sendFromSpare keeps to one server while that is there. A keeper that tests its router expects the call from the server that it wrote to.
+// sendFromSpare keeps to one server while the peer answers there. A keeper that tests its router expects the call from the server that it wrote to.
 func (o *Origin) sendFromSpare(now unit.Instant, to netip.AddrPort, data []byte) {
 	name := to.Addr().AsSlice()[8:][:spareBytes]
 	p := o.spares[binary.BigEndian.Uint32(name)]
@@ -75,15 +81,20 @@ func (o *Origin) sendFromSpare(now unit.Instant, to netip.AddrPort, data []byte)
 		return
 	}
 	way := p.ways[to]
-	if way.by == nil || !way.by.live(now) || way.by.idle {
-		turn := int(to.Addr().As16()[15]) % max(len(o.tunnels), 1) // the others are spread over the servers
-		choices := slices.Concat([]*tunnel{o.routeTo(way.peer).tunnel}, o.tunnels[turn:], o.tunnels[:turn])
+	unanswered := way.askedAt != 0 && now.Sub(way.askedAt) > nextServerAfter
+	if way.by == nil || !way.by.live(now) || way.by.idle || unanswered {
+		first, turn := o.routeTo(way.peer).tunnel, int(to.Addr().As16()[15])%max(len(o.tunnels), 1) // the others are spread over the servers
+		if unanswered {
+			first, turn = nil, slices.Index(o.tunnels, way.by)+1
+		}
+		choices := slices.Concat([]*tunnel{first}, o.tunnels[turn:], o.tunnels[:turn])
 		i := slices.IndexFunc(choices, func(t *tunnel) bool { return t != nil && t.live(now) && t.leadsTo(way.peer) })
 		if i < 0 {
 			return
 		}
-		way.by = choices[i]
+		way.by, way.askedAt = choices[i], 0
 	}
+	way.askedAt = cmp.Or(way.askedAt, now)
 	o.cfg.Write(way.by.addr, way.by.seal(frame{atSpare, way.peer, data}, name...))
 }
 
@@ -99,6 +110,7 @@ func cutSpare(payload []byte) (data []byte, name uint32) {
 func (o *Origin) takeAtSpare(f frame) (from netip.AddrPort, data []byte) {
 	data, name := cutSpare(f.payload)
 	if p := o.spares[name]; p != nil && p.known[f.peer].IsValid() {
+		p.ways[p.known[f.peer]].askedAt = 0
 		return p.known[f.peer], data
 	}
 	return from, nil
