@@ -101,8 +101,8 @@ func (f *Finder) MakeRoom(now unit.Instant) {
 	if !slices.ContainsFunc(f.Parent.Fallbacks.All(), suits) && !slices.ContainsFunc(n.Position.Outside.All(), suits) {
 		return
 	}
-	// A server stays, or it would hang its whole branch on a home's line for the sake of one slot.
-	if isServer := n.Conns.NAT.Server && n.Uplink.Declared(); f.roomAt != 0 && !isServer {
+	// A server stays in the full picture's tree, or it would hang its whole branch on a home's line for the sake of one slot.
+	if stays := n.Conns.NAT.Server && n.Uplink.Declared() && !n.Small(); f.roomAt != 0 && !stays {
 		offers := slices.DeleteFunc(append(f.Parent.Fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool { return !suits(o) })
 		f.move(now)
 		f.Consider(offers...)
