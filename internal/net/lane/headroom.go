@@ -43,7 +43,7 @@ func (t *HeadroomTest) GiveUpAt() unit.Instant { return t.burst.GiveUpAt() }
 
 // Next returns the next probe, and the index of the neighbour to send it to.
 func (t *HeadroomTest) Next(now unit.Instant) (int, *wire.Probe) {
-	if now != t.burst.endedAt {
+	if now != t.burst.endedAt && t.burst.left >= len(t.answered) { // no last probe has gone yet
 		t.overdue = 0
 	}
 	if now.Sub(t.Due()) >= probeStep {
