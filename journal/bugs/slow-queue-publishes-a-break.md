@@ -6,10 +6,10 @@
 
 **Fix.** The origin keeps each encoder's epoch in `encoders.json`. An encoder that it does not know must be level for a second, and must not be paced by its bytes. A look that ends while the lead still moves leaves every picture in doubt. [The design](../what-ingest-may-drop.md) has the other options.
 
-The slicer dropped a doubtful second uncounted if the break was over a minute long. It now sets aside each one that came on air. That was found by reading.
+The slicer dropped a doubtful second uncounted if the break was over a minute long. It now sets aside each one that came on air. And a takeover signed the seconds in its buffer with no look at their doubt. Both were found by reading.
 
 **Wrong turns.** The doubt first ended when the lead had not risen for 4 s, which a stall of 6 s also brings about. It now needs 4 s of pictures that are on time.
 
-**Tests.** TestAQueueHasItsTrueDatesAfterARestart, TestNoPictureOfAnUnknownEncodersQueuePassesForYoungerThanItIs and TestWhatOnlyMayHaveWaitedSinceATimeOffAirIsNeverDroppedUncounted.
+**Tests.** TestAQueueHasItsTrueDatesAfterARestart, TestNoPictureOfAnUnknownEncodersQueuePassesForYoungerThanItIs, TestWhatOnlyMayHaveWaitedSinceATimeOffAirIsNeverDroppedUncounted and TestATakeoverSetsAsideWhatMayBeAQueueFromOffAir.
 
 **Cost.** Such a look lasts up to half a second longer. One case stays a known issue.

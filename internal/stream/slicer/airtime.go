@@ -96,13 +96,18 @@ func (s *Slicer) wasOffAir(c *openChunk) bool {
 // timing returns that of the source's newest chunk, if it has the given span and takes so long to come.
 func (s *Slicer) timing(span, takes time.Duration) offair.Timing {
 	st := s.start
-	if waited := st.Held + st.Unread; waited >= chunkTime { // holding back what came off air does not put it on air
-		delivered := Start{Made: st.Made.Add(-waited), Lead: st.Lead}.ByDate(st.Unread + span)
-		if s.airtime.all().Judge(delivered) == offair.OffAir {
-			return delivered
-		}
+	if delivered, offAir := s.beforeItsWait(span); offAir { // holding back what came off air does not put it on air
+		return delivered
 	}
 	return st.Timing(span, s.beganAt.Add(-max(0, st.Later)), takes) // it would have come then, but for this origin's later feed
+}
+
+// beforeItsWait returns the timing of the source's newest chunk by when it may have been ready, and whether that touches a time off air.
+func (s *Slicer) beforeItsWait(span time.Duration) (_ offair.Timing, offAir bool) {
+	st := s.start
+	waited := st.Held + st.Unread
+	delivered := Start{Made: st.Made.Add(-waited), Lead: st.Lead}.ByDate(st.Unread + span)
+	return delivered, waited >= chunkTime && s.airtime.all().Judge(delivered) == offair.OffAir
 }
 
 // took returns for how long the source's newest chunk has been coming, with both ends included.

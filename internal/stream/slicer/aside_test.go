@@ -48,3 +48,23 @@ func TestEveryChunkOverTheBudgetGoesToTheArchive(t *testing.T) {
 		t.Errorf("%d are shown, %d only archived and %d set aside", len(r.chunks), len(r.unshown), len(r.setAside))
 	}
 }
+
+func TestATakeoverSetsAsideWhatMayBeAQueueFromOffAir(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
+	r.End(r.now)
+	r.wait(20 * time.Second)
+	r.Reopen()
+	r.wait(2 * time.Second)
+	buffer := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}
+	for i, unread := range []time.Duration{time.Minute, time.Minute, 0} {
+		buffer.Begin(r.now, Start{Keyframe: true, Made: r.now, Unread: unread})
+		buffer.Write([]byte{byte(i)})
+		buffer.End()
+		r.wait(time.Second)
+	}
+	r.chunks = nil
+	r.CatchUp(r.now, buffer.Takes())
+	if lost, _ := r.TakeLost(); len(r.chunks)+len(r.unshown) != 1 || len(r.setAside) != 2 || lost != 2 {
+		t.Errorf("%d are shown, %d only archived, %d set aside and %d counted", len(r.chunks), len(r.unshown), len(r.setAside), lost)
+	}
+}

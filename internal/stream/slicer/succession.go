@@ -171,6 +171,10 @@ func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, tak
 func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 	for _, t := range takes {
 		s.noteStart(now, t.Start)
+		if _, offAir := s.beforeItsWait(chunkTime); offAir && !t.settled {
+			s.refuse(now, t)
+			continue
+		}
 		if !s.datedOnAir(t) && t.Delay == InTransit {
 			s.numbers.next()
 			continue
@@ -187,6 +191,19 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 			s.EndChunk(now)
 		}
 		s.beganAt = t.came // or the next chunk would seem to catch up, and be passed over
+	}
+}
+
+// refuse passes over a take that may have waited since a time off air. It sets that aside if it may also be part of the show.
+func (s *Slicer) refuse(now unit.Instant, t *Take) {
+	lost := s.airtime.lost
+	s.numbers.next()
+	s.beganAt, t.settled = t.came, true
+	if s.discard(chunkTime); s.airtime.lost == lost {
+		return
+	}
+	if s.collect(&openChunk{pending: t.Bytes}, true); t.Whole {
+		s.EndChunk(now)
 	}
 }
 
