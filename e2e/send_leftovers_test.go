@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"umbra/internal/app/leftovers"
 	"umbra/internal/app/sender"
+	"umbra/internal/archive"
+	"umbra/internal/ingest"
 )
 
 func TestASenderDeliversOrOwesTheSoundThatNoPictureCarriedUnlessItWasOffAir(t *testing.T) {
@@ -52,5 +55,29 @@ func TestASenderDeliversOrOwesTheSoundThatNoPictureCarriedUnlessItWasOffAir(t *t
 	}
 	if archived := origin.archivedSound(); len(archived) != 1 {
 		t.Errorf("the archive has %q", archived)
+	}
+}
+
+// The camera takes three exposures of 4 s, and its encoder stops within the last. The file is named by the time at which its sound began.
+func TestASendersSoundIsDatedByItsOwnStart(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	n := startNode(t, umbra(t, "send", origin.Link, "--key", keyIn(origin.RTMPURL), "--json", "--data", t.TempDir(), "--rtmp", anyPort))
+	awaitSender(n.process, sender.NoEncoder)
+	start(t, ffmpeg(t, "-re -f lavfi -i testsrc2=s=160x90:r=1/4:d=9 -re -f lavfi -i sine=r=48000:d=15 -max_interleave_delta 100000 "+
+		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 1 -c:a aac -f flv "+n.RTMPURL)).wait()
+	var list struct {
+		Items []struct {
+			Name string
+			Time time.Time
+		}
+	}
+	eventually(t, "the sound to be archived", func() bool {
+		origin.awaitList("/archive/items?telescope="+archive.SoundTelescope, &list)
+		return len(list.Items) > 0
+	})
+	if began, _ := ingest.SoundBegan(list.Items[0].Name); list.Items[0].Time.Sub(began).Abs() > 1500*time.Millisecond {
+		t.Errorf("the archive has %+v", list.Items[0])
 	}
 }

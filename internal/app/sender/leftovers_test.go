@@ -1,11 +1,17 @@
 package sender
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/app/leftovers"
+	"umbra/internal/app/sender/spool"
 	"umbra/internal/app/sender/uplink"
+	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 )
 
@@ -29,6 +35,30 @@ func TestASenderKnowsOnlyOfATimeOffAirThatItHasHeardOfWithoutABreak(t *testing.T
 		}
 		if c.hear(uplink.Pong{Asked: s.now(), Ended: true}); s.offAirSince(s.now()) {
 			t.Error("it goes by an origin that stands by")
+		}
+	})
+}
+
+func TestASenderStaysForItsSoundWhileNoOriginAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, card, log := fakedisk.New(), func() uint64 { return 1 }, slog.New(slog.DiscardHandler)
+		s := &sender{cfg: Config{Log: log}, now: func() unit.Instant { return unit.Instant(time.Now().UnixNano()) }}
+		s.leftovers = leftovers.Open(fsys, "data", card, health.NewSet(log))
+		var err error
+		s.spool, err = spool.Open(spool.Config{
+			FS: fsys, Folder: func() (int, error) { return 1, nil }, Card: card, HasMore: s.leftovers.FoundOn, NearlyFull: func() bool { return false }, Now: s.now,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.spool.Close()
+		s.leftovers.KeepSound(leftovers.Sound{Name: "a.aac"}, []byte("sound"))
+		recorded, began := make(chan error, 1), time.Now()
+		recorded <- nil
+		signalled, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		if s.awaitEnd(signalled, recorded); time.Since(began).Round(time.Second) != 10*time.Minute+stopPatience {
+			t.Errorf("it is told to stop after 10 minutes, and gives up after %v", time.Since(began))
 		}
 	})
 }

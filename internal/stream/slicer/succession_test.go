@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // The source's chunks are the letters from a on, one a second, and the first origin gives a the place 101.
@@ -138,4 +139,21 @@ func TestATakeoverShowsOnlyTheEndOfAQueue(t *testing.T) {
 	if age := now.Sub(plan.shown[0].Made); age > BudgetBurst || len(plan.unshown)+len(plan.shown) != 22 {
 		t.Errorf("viewers get %d chunks, from %v ago, and the archive %d more", len(plan.shown), age, len(plan.unshown))
 	}
+}
+
+func TestAVeryLateTakeoverArchivesAllThatCame(t *testing.T) {
+	const seconds = 45
+	buffer, died := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
+	now := died
+	for i := range seconds {
+		buffer.Begin(now, Start{Keyframe: true, Made: now})
+		buffer.Write([]byte{byte(i)})
+		buffer.End()
+		now = now.Add(time.Second)
+	}
+	var lacks error
+	if plan := buffer.Succeed(now, 7, 0, died.Add(-time.Second), true); len(plan.unshown)+len(plan.shown) < seconds {
+		lacks = fmt.Errorf("it signs %d of %d seconds", len(plan.unshown)+len(plan.shown), seconds)
+	}
+	knownbug.Open(t, "If no peer confirms the first origin's death for over 30 s, the backup archives only the last 30 s of that time, and does not count the rest.", lacks)
 }
