@@ -731,23 +731,30 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [add published a station's key inside a plain image of a card](plain-disk-image-is-published.md)
 - [An origin in the wrong folder warned nobody](origin-in-the-wrong-folder.md)
 - [The recipe for two origins left the first one with no feed](backup-recipe-lacks-rtmp.md)
+- [Both origins called sound off air, and one that stood by could archive none](both-origins-call-sound-off-air.md)
 - [`close` shut out the last frames of a watch on a large folder](close-cuts-off-a-large-watch.md)
+- [After an upgrade, `close` did not wait for video that the sixth release had set aside](close-forgets-earlier-aside.md)
 - [`close` named keepers that were running](close-names-keepers-that-are-up.md)
 - [After a long show, a closed archive could not be listed through slow keepers](closed-long-show-fails-every-list.md)
 - [A cut away from a long exposure lost its commentary](cut-drops-an-exposures-sound.md)
 - [An origin that heard nobody confirmed its controls](cut-off-console-confirms-controls.md)
+- [Sound with no picture did not reach the export](export-lacks-archived-sound.md)
 - [Going back took the viewer's store for the show](going-back-takes-its-store-for-the-show.md)
 - [A hung camera in reserve got pictures of a break archived](hung-reserve-archives-a-break.md)
 - [A watch on a large folder missed frames with no word](large-watch-misses-frames.md)
 - [A large withdrawal let an outdated keeper bring an earlier one back](large-withdrawal-revives-an-earlier-one.md)
 - [An encoder that began behind passed for live](late-encoder-passes-for-live.md)
+- [A late takeover dropped seconds that the backup had, and counted none](late-takeover-drops-seconds.md)
 - [A slow upload lost the replay of a long show](long-replay-loses-the-show.md)
+- [A new broadcast in the same folder published the old one's sound](new-broadcast-publishes-old-sound.md)
 - [A new keeper waited for dead peers, and nothing was archived meanwhile](new-keeper-waits-for-dead-peers.md)
+- [Once a backup had ever run, viewers gave no lost seconds back](no-give-back-after-a-backup.md)
 - [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
 - [The chosen telescope's queue was thrown away after a restart, or behind another's](queue-finds-no-hole.md)
+- [After a restart, and when going back, keyframes inside a chunk were passed over](replay-skips-keyframe-after-restart.md)
 - [A replay stayed short for minutes after a drop](replay-stays-short-after-a-drop.md)
 - [Resting keepers were called 36 s late](resting-keepers-are-called-late.md)
 - [A queue on a tight or stalling line published a break](slow-queue-publishes-a-break.md)
@@ -757,7 +764,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A station kept the archive open though it had delivered everything](station-owes-what-it-has-delivered.md)
 - [The status said that nothing was owed just before `export` said that something was](status-lags-the-origins-debt.md)
 - [One stray timestamp in sixty halved the show's speed](stray-timestamp.md)
+- [A takeover sent an encoder's whole queue down the tree](takeover-floods-the-tree.md)
+- [`export` stepped back at a takeover, and named nothing](takeover-steps-back-unnamed.md)
 - [Taps went astray on a phone that was held sideways](taps-on-a-phone-held-sideways.md)
+- [On a title card, `/played` passed over 16 s with no gap](title-card-hides-a-gap.md)
+- [A dead camera's microphone was published, though another telescope was on air](unaired-microphone-is-published.md)
 - [After the end, pages uploaded with no notice and no switch](upload-with-no-notice-after-the-end.md)
 - [A watch passed over a folder that it could not list](watch-passes-over-an-unlisted-folder.md)
 - [A yes from before the page was connected held on the next network](yes-before-the-address.md)
