@@ -108,7 +108,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		return nil, err
 	}
 	if err := feed.oweEarlierAside(bare); err != nil {
-		return nil, fmt.Errorf("marking the video that an earlier release has set aside: %w", err)
+		cfg.Log.Warn("video that an earlier release has set aside cannot be marked, so this run owes all that is set aside", "err", err)
 	}
 	lostDisk, err := markLostDisk(cfg)
 	if err != nil {

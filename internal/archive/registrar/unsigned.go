@@ -33,6 +33,7 @@ type unsigned struct {
 	taken, handed, read int64
 	onDisk              int64 // the owed files that the folder had then
 	counted             bool
+	unmarked            bool // the disk has refused oweEarlierAside
 }
 
 type unsignedFile struct {
@@ -99,7 +100,7 @@ func (u *unsigned) noteOnDisk(names []string, handed int64) {
 	defer u.mu.Unlock()
 	u.read, u.onDisk, u.counted = handed, 0, true
 	for _, name := range names {
-		if strings.HasSuffix(name, owedSuffix) {
+		if run, _, isChunk := catalogue.ParseChunkName(name); strings.HasSuffix(name, owedSuffix) || u.unmarked && isChunk && run == 0 {
 			u.onDisk++
 		}
 	}
@@ -123,6 +124,9 @@ func (f *Feed) oweEarlierAside(fsys disk.FS) error {
 			err = errors.Join(err, fsys.Rename(maybeOnAirDir+"/"+name, maybeOnAirDir+"/"+name+owedSuffix), fsys.SyncDir(maybeOnAirDir))
 		}
 	}
+	f.unsigned.mu.Lock()
+	defer f.unsigned.mu.Unlock()
+	f.unsigned.unmarked = err != nil
 	return err
 }
 

@@ -1,11 +1,13 @@
 package registrar
 
 import (
+	"syscall"
 	"testing"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func TestVideoThatTheSixthReleaseSetAsideIsOwed(t *testing.T) {
@@ -37,5 +39,18 @@ func TestVideoThatTheSixthReleaseSetAsideIsOwed(t *testing.T) {
 				t.Errorf("%s: at start %d it owes %d of %q (%v)", name, start, owed, names, err)
 			}
 		}
+	}
+}
+
+func TestEarlierVideoIsOwedThoughTheDiskRefusesToMarkIt(t *testing.T) {
+	fsys, name := fakedisk.New(), catalogue.ChunkName(0, 1001)
+	fsys.Mkdir(maybeOnAirDir)
+	disk.WriteFile(fsys, maybeOnAirDir+"/"+name, []byte("video"))
+	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.EROFS}[write] })
+	feed := &Feed{Leftovers: Leftovers{Folder: 9, Count: func() (int, bool) { return 0, true }}}
+	err := feed.oweEarlierAside(fsys)
+	feed.unsigned.noteOnDisk([]string{name}, 0)
+	if owed, _ := feed.unsigned.owed(); err == nil || owed != 1 {
+		t.Errorf("it owes %d files (%v)", owed, err)
 	}
 }
