@@ -101,3 +101,15 @@ func TestAPageKeepsItsNoticeAndItsSwitchAfterTheEnd(t *testing.T) {
 	p.click("#relaying-switch")
 	p.waitText("relaying-notice", "to nobody")
 }
+
+// The server has only the full picture. Whether the archive has the small one is for the keepers to say.
+func TestAReplayThatSavesDataTakesNoFullPictureFromAPeer(t *testing.T) {
+	t.Parallel()
+	link, server := endedShow(t, 25)
+	p := openPrepared(t, serveSite(t, link).HTTP+"/?replay", `localStorage["umbra-save-data"] = "on";`+notePast)
+	p.waitUntil("self.peer")
+	eventually(t, "the replay to play", func() bool { return p.replayedS() > 12 })
+	if eval[bool](p, "self.fedBy.has(%q)", server.past().Peer) {
+		t.Error("the server has fed it")
+	}
+}

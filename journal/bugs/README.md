@@ -753,10 +753,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
+- [A peer took a long exposure for a break](peer-takes-an-exposure-for-a-break.md)
 - [The chosen telescope's queue was thrown away after a restart, or behind another's](queue-finds-no-hole.md)
+- [The replay ignored "Save data" if a peer had only the full picture](replay-ignores-save-data.md)
 - [After a restart, and when going back, keyframes inside a chunk were passed over](replay-skips-keyframe-after-restart.md)
 - [A replay stayed short for minutes after a drop](replay-stays-short-after-a-drop.md)
 - [Resting keepers were called 36 s late](resting-keepers-are-called-late.md)
+- [After a short drop, a sender sent several copies for good](sender-sends-several-copies.md)
 - [A queue on a tight or stalling line published a break](slow-queue-publishes-a-break.md)
 - [A viewer of the small picture knew no keeper](small-picture-knows-no-keeper.md)
 - [The stand-in stayed on air after an outage of all telescopes](stand-in-stays-after-an-outage.md)

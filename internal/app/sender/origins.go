@@ -110,21 +110,26 @@ func (s *sender) stayConnected(ctx context.Context, a *address) {
 	}
 }
 
-// adopt puts a new connection to use, unless its origin answers at another address. It returns the one that is in use.
+// adopt puts a new connection to use, unless its origin answers at another address. It returns the one that is in use, and closes any other to that origin.
 func (s *sender) adopt(a *address, c, last *connection) *connection {
 	s.spool.Claim(spool.Owner{Broadcast: s.cfg.Link.ID(), Telescope: strings.ToLower(c.welcome.Telescope)})
 	o := &s.origins
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.admitted, a.refusal = true, nil
+	var inUse *connection
 	for _, other := range o.addresses {
-		if other != a && other.conn.answers() && other.conn.welcome.Process == c.welcome.Process {
-			go c.close()
-			return other.conn
+		switch same := other.conn != nil && other.conn.welcome.Process == c.welcome.Process; {
+		case same && other != a && other.conn.answers():
+			inUse = other.conn
+		case other.conn != nil && (same || other == a): // it would send a second copy if it recovered
+			go other.conn.close()
+			other.conn = nil
 		}
 	}
-	if a.conn != nil {
-		go a.conn.close()
+	if inUse != nil {
+		go c.close()
+		return inUse
 	}
 	a.conn = c
 	strands := 1

@@ -126,7 +126,11 @@ func (h *holdings) next(picture chunk.Picture, at wire.PastPlace) int {
 	if i == 0 {
 		return -1
 	}
-	if at.Time.Sub(list[i-1].Time) > chunkReach { // nothing may have been sent then
+	reach := chunkReach
+	if i < len(list) && list[i].Seq == list[i-1].Seq+1 && list[i].resumes == 0 { // it may be a long exposure, which only the player can tell
+		reach = longestLeadIn
+	}
+	if at.Time.Sub(list[i-1].Time) > reach { // nothing may have been sent then
 		if i == len(list) || !list[i].keyframe || list[i].Seq != list[i-1].Seq+1 && list[i].resumes != list[i-1].Seq {
 			return -1
 		}

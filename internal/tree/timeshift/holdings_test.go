@@ -218,3 +218,15 @@ func TestTheArchiveFillsWhatHasNotComeLive(t *testing.T) {
 		t.Errorf("after a second has left the replay, it holds %+v", h.lists[chunk.Full])
 	}
 }
+
+func TestAMomentInALongExposureIsInThatExposure(t *testing.T) {
+	h := &holdings{most: 100}
+	for place, s := range []float64{0, 8, 16, 100} {
+		h.add(chunk.Full, second{Moment: chunk.Moment{Seq: chunk.Number(1, uint32(place+1)), Time: at(s)}, keyframe: true, verdict: onAir})
+	}
+	for s, want := range map[float64]int{1: 0, 3: 0, 7.9: 0, 11: 1, 90: 3} {
+		if got := h.next(chunk.Full, wire.PastPlace{Moment: chunk.Moment{Time: at(s)}}); got != want {
+			t.Errorf("second %v is in exposure %d, want %d", s, got, want)
+		}
+	}
+}
