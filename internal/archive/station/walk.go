@@ -99,7 +99,9 @@ func (s *adder) walkPaths(thorough bool) []file {
 		var err error
 		if w.root, err = filepath.EvalSymlinks(w.typed); err != nil {
 			s.trouble(fileLocation{path: w.typed}, "failed", err)
-			w.folders.changes++
+			if w.folders.changes++; s.Watch { // frames may still be written to a share that has dropped
+				w.unreadable++
+			}
 			continue
 		}
 		key := fileLocation{w.typed, w.root}

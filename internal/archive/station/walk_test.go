@@ -189,3 +189,16 @@ func TestAJobNamesWhatAnEarlierOneLeftAndItCannotFind(t *testing.T) {
 		t.Errorf("it named %q: %v", said, err)
 	}
 }
+
+func TestAWatchOwesForAsLongAsItsOwnFolderIsOutOfReach(t *testing.T) {
+	s, dir := quietWatch(t, 0, func(AddEvent) {})
+	s.scan()
+	err := os.Remove(dir)
+	if s.scan(); s.countOwed() == 0 {
+		t.Error("it owes nothing while its share is away")
+	}
+	err = errors.Join(err, os.Mkdir(dir, 0o700))
+	if s.scan(); err != nil || s.countOwed() > 0 {
+		t.Errorf("it owes %d once the share is back: %v", s.countOwed(), err)
+	}
+}
