@@ -740,6 +740,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin that heard nobody confirmed its controls](cut-off-console-confirms-controls.md)
 - [Sound with no picture did not reach the export](export-lacks-archived-sound.md)
 - [Going back took the viewer's store for the show](going-back-takes-its-store-for-the-show.md)
+- [One hiccup a second tied a viewer to a parent that had no stream](hiccups-excuse-a-dry-parent.md)
 - [A hung camera in reserve got pictures of a break archived](hung-reserve-archives-a-break.md)
 - [A watch on a large folder missed frames with no word](large-watch-misses-frames.md)
 - [A large withdrawal let an outdated keeper bring an earlier one back](large-withdrawal-revives-an-earlier-one.md)
@@ -749,17 +750,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A new broadcast in the same folder published the old one's sound](new-broadcast-publishes-old-sound.md)
 - [A new keeper waited for dead peers, and nothing was archived meanwhile](new-keeper-waits-for-dead-peers.md)
 - [Once a backup had ever run, viewers gave no lost seconds back](no-give-back-after-a-backup.md)
+- [Each viewer of an older release counted as 65,536 people](old-viewer-counts-as-65536.md)
 - [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
+- [Pauses made a relay overrate its line for good](pauses-overrate-a-line.md)
+- [A peer that kept pausing sent half of its upload, and admitted viewers for all of it](pauses-starve-children.md)
 - [A peer took a long exposure for a break](peer-takes-an-exposure-for-a-break.md)
 - [The chosen telescope's queue was thrown away after a restart, or behind another's](queue-finds-no-hole.md)
 - [The replay ignored "Save data" if a peer had only the full picture](replay-ignores-save-data.md)
 - [After a restart, and when going back, keyframes inside a chunk were passed over](replay-skips-keyframe-after-restart.md)
 - [A replay stayed short for minutes after a drop](replay-stays-short-after-a-drop.md)
+- [The report's dark seconds are wrong in three kinds of outage](report-miscounts-outages.md)
 - [Resting keepers were called 36 s late](resting-keepers-are-called-late.md)
 - [After a short drop, a sender sent several copies for good](sender-sends-several-copies.md)
+- [A server moved below a home viewer, and stayed there](server-steps-down.md)
+- [A viewer that ran in short turns missed its parent's death](short-turns-hide-a-parents-death.md)
 - [A queue on a tight or stalling line published a break](slow-queue-publishes-a-break.md)
 - [A viewer of the small picture knew no keeper](small-picture-knows-no-keeper.md)
 - [The stand-in stayed on air after an outage of all telescopes](stand-in-stays-after-an-outage.md)

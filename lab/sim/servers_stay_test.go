@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -38,4 +40,21 @@ func TestAServerDoesNotMakeRoomByMovingBelowAHome(t *testing.T) {
 			t.Errorf("seed %d: a server went down to depth %d", seed, deepest)
 		}
 	}
+}
+
+func TestAServerStaysAboveTheViewersInTheSmallPicturesTree(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	var seen error
+	for seed := uint64(1); seed <= 5 && seen == nil; seed++ {
+		s := load(t, "origin-line-drops")
+		s.Seed, s.Duration, s.MeasureFrom, s.Faults = seed, 25, 0, nil
+		servers := s.Crowds[0].Count // they are the first to start
+		play(t, s, Options{Workers: 1, EachViewer: func(at time.Duration, v Viewer) {
+			if parent := v.p.host.sim.processOf(v.p.smallParent); seen == nil && int(v.ID) <= servers && int(parent) > servers {
+				seen = fmt.Errorf("with seed %d, the server p%d is below the viewer p%d at %v", seed, v.ID, parent, at)
+			}
+		}})
+	}
+	knownbug.Open(t, "A server can move below a home viewer in the small picture's tree, to free a slot for viewers behind symmetric NATs.", seen)
 }
