@@ -54,16 +54,33 @@ func outside(whole, inside []catalogue.Item) []catalogue.Item {
 	return slices.DeleteFunc(slices.Clone(whole), func(it catalogue.Item) bool { return in[it.File] })
 }
 
+// goesOnAfter reports whether the pictures go on after a chunk with no pause.
+func goesOnAfter(picked []catalogue.Item, i int) bool {
+	return i+1 < len(picked) && picked[i+1].Facts.Start != catalogue.Break && time.Duration(picked[i+1].Time-picked[i].Time) <= longestStep
+}
+
+// chunkBefore returns the index of the chunk that a file of sound follows, or -1. The first chunk after a cut can be within soundSlack of it too.
+func chunkBefore(picked []catalogue.Item, sound catalogue.Item) int {
+	last := -1
+	for i, it := range picked {
+		if it.Time <= sound.Time+int64(soundSlack) && (last < 0 || it.Time >= picked[last].Time) {
+			last = i
+		}
+	}
+	apart := func(i int) time.Duration { return time.Duration(picked[i].Time - sound.Time).Abs() }
+	for i := last - 1; i >= 0 && picked[i+1].Time > sound.Time; i-- {
+		if !goesOnAfter(picked, i) && (goesOnAfter(picked, last) || apart(i) < apart(last)) {
+			last = i
+		}
+	}
+	return last
+}
+
 func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 	pauses := map[string]*pause{}
 	slices.SortFunc(sounds, func(a, b catalogue.Item) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Name, b.Name)) })
 	for _, sound := range sounds {
-		last, next := -1, int64(math.MaxInt64)
-		for i, it := range picked {
-			if it.Time <= sound.Time+int64(soundSlack) && (last < 0 || it.Time >= picked[last].Time) {
-				last = i
-			}
-		}
+		last, next := chunkBefore(picked, sound), int64(math.MaxInt64)
 		if last < 0 {
 			if len(picked) > 0 && !slices.ContainsFunc(whole, func(it catalogue.Item) bool { return it.Time < picked[0].Time-halfSecond }) {
 				first := picked[0].Path() // it is dated before the whole show, so it has no place, and must be named
@@ -83,8 +100,8 @@ func pausesOf(picked, whole, sounds []catalogue.Item) map[string]*pause {
 		path := picked[last].Path()
 		if pauses[path] == nil {
 			pauses[path] = &pause{left: time.Duration(next - picked[last].Time)}
-			if last+1 < len(picked) && picked[last+1].Facts.Start != catalogue.Break && pauses[path].left <= longestStep {
-				pauses[path].left = 0 // the pictures go on
+			if goesOnAfter(picked, last) {
+				pauses[path].left = 0
 			}
 		}
 		pauses[path].sounds = append(pauses[path].sounds, sound)

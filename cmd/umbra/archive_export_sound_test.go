@@ -75,3 +75,13 @@ func TestSoundThatBothOriginsHaveArchivedIsWrittenOnce(t *testing.T) {
 		}
 	}
 }
+
+// An exposure's picture is at 10 s, and the next telescope's first at 11 s.
+func TestSoundUpToACutFollowsTheExposureBeforeIt(t *testing.T) {
+	for name, after := range map[string]int64{"an ordinary camera": 12, "another slow one": 14} {
+		picked := []catalogue.Item{chunkAt(7, catalogue.Break), chunkAt(10, catalogue.Keyframe), chunkAt(11, catalogue.Break), chunkAt(after, catalogue.Keyframe), chunkAt(after+1, catalogue.Keyframe)}
+		if found := pausesOf(picked, picked, []catalogue.Item{chunkAt(10, 0)})[picked[1].Path()]; found == nil || found.left != time.Second {
+			t.Errorf("before %s, the pause is %+v", name, found)
+		}
+	}
+}

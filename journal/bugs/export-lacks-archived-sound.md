@@ -9,6 +9,9 @@ Outside tests of the sources and of takeovers found four ways.
 | One read error ended a file's delivery. | Any error was taken to mean that the user had removed it. | It is offered again, and the user is warned meanwhile. |
 | A sender gave up after 15 s while its line was down. | "All that is owed needs an absent origin" also held when no second was owed. | It stays unless one origin answers and another does not. |
 
+An outside test of the fixes then found that a cut 1 to 1.5 s after an exposure made `export` exit with 1. That sound is now archived, and was put after the next telescope's first chunk, which is within the dates' slack.
+Of the chunks within that slack, `export` now takes the nearest that a pause follows (TestSoundUpToACutFollowsTheExposureBeforeIt).
+
 A later start of a sender still leaves such a file to the user, since it cannot tell its time.
 
 TestSoundGoesIntoAStallThatEndsBetweenKeyframes, TestAnExportKeepsThePicturesThatGoOnAfterSoundWithNoPicture, TestASendersSoundIsDatedByItsOwnStart, TestSoundIsOfferedAgainAfterAReadError and TestASenderStaysForItsSoundWhileNoOriginAnswers show it.
