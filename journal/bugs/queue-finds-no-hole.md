@@ -6,6 +6,8 @@
 
 **Fix.** The minute before the first picture is a hole for any encoder that was running then. A hole closes only as the archive takes seconds for it, which also replaces the separate count of what was regained.
 
-**Tests.** TestAQueueFillsTheTimeBeforeARestartThoughAnotherTelescopeIsBackFirst and TestAQueueThatTheArchiveDoesNotWantLeavesTheHoleOpen.
+A review then found that the other origin may have covered that minute, with the same telescope. So the archive takes a second from before the start only if it has no picture for that time.
+
+**Tests.** TestAnEncodersQueueIsNotWantedForATimeThatTheOtherOriginHasCovered, TestAQueueFillsTheTimeBeforeARestartThoughAnotherTelescopeIsBackFirst and TestAQueueThatTheArchiveDoesNotWantLeavesTheHoleOpen.
 
 **Cost.** Two wanted telescopes whose queues come within half a second of each other can both be archived, as two senders' can.

@@ -40,6 +40,8 @@ type Archive struct {
 	Keep *archive.Origin
 	// KnownSince is that of director.Director.
 	KnownSince func(choice decision.Key) (time.Time, bool)
+	// HolesKnownFrom is zero for senders. An origin offers an encoder's queue only for holes in the show, and cannot know those from before its start.
+	HolesKnownFrom time.Time
 }
 
 // Fates implements sent.Archive.
@@ -107,7 +109,7 @@ func (a Archive) judge(use func(judge)) {
 	}
 	// These may wait for the disk, and the stream must not.
 	j := judge{archive: seconds, readAt: readAt, closed: seconds.Closed(), recovering: log.Recovering, hearsKeepers: log.Synced && seconds.ReachesQuorum()}
-	j.paired, j.knownSince = seconds.HasHadTwoOrigins(), a.KnownSince
+	j.paired, j.knownSince, j.holesKnownFrom = seconds.HasHadTwoOrigins(), a.KnownSince, a.HolesKnownFrom
 	var logged []decision.Decision
 	for _, s := range log.Settings {
 		if d := s.Decided(); d.Key == decision.End || d.Key.Kind() == decision.ChosenKind || d.Key.Kind() == decision.ChosenOnKind || d.IsTimeOffAir() {
@@ -147,6 +149,8 @@ type judge struct {
 	closed, recovering, hearsKeepers bool
 	// paired says that the archive has had two origins.
 	paired bool
+	// holesKnownFrom is that of Archive.
+	holesKnownFrom time.Time
 }
 
 func (j judge) start(s sent.Second) slicer.Start {
@@ -222,6 +226,9 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 	if j.archive.LeadsIn(s.ID) {
 		return needed
 	}
+	if s.Made.Before(j.holesKnownFrom) && j.hadPicture(made) && j.hadPicture(made.Add(s.Span)) {
+		return needless // the other origin may have had these very pictures, under no name that would show it
+	}
 	former := s.Former.Run
 	earlier, unplaced := j.placeChoices(former, made)
 	dated := j.choices.Redated(func(d director.ChoiceDate) unit.Instant {
@@ -247,6 +254,11 @@ func (j judge) needFor(s sent.Second, made unit.Instant) need {
 		}), s, made))
 	}
 	return most
+}
+
+func (j judge) hadPicture(at unit.Instant) bool {
+	had, _ := j.archive.HadPicture(at)
+	return had
 }
 
 // placeChoices sorts out those whose clock never met a second's. former is as in dateOfChoice. The earlier ones are from before that clock's
