@@ -82,3 +82,28 @@ func TestACopyThatACorrectionHasReplacedIsNoDebt(t *testing.T) {
 	}
 	s.await("it is closed", func() bool { return s.closeArchive() == nil })
 }
+
+func TestAWatchAtTheOriginThatStandsByIsAskedToLookToo(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.awaitAdmin(s.origin)
+	s.awaitAdmin(backup)
+	ctx, stop := context.WithCancel(t.Context())
+	job, ended := station.AddJob{Telescope: "dome", Paths: []string{t.TempDir()}, Receipt: t.TempDir() + "/receipt", Watch: true}, make(chan error, 1)
+	var reports atomic.Int64
+	go func() {
+		ended <- archive.AddAtOrigin(ctx, s.origin.cfg.Dir, job, func(station.AddEvent) { reports.Add(1) })
+	}()
+	defer func() { stop(); <-ended }()
+	s.await("the watch has spoken for a while", func() bool { return reports.Load() >= 3 })
+	s.origin.origin.SetActing(false)
+	s.takeOver(backup)
+	s.await("it is closed", func() bool {
+		err := backup.close(archive.Curation{})
+		if err != nil && strings.Contains(err.Error(), "has not finished looking") {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+}

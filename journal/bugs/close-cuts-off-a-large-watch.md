@@ -13,4 +13,6 @@
 
 **Cost.** With a watch running, `close` takes a few seconds more. The reply to a report has a new form, so a watch of an earlier release must be stopped before `close`.
 
-**Wrong guess.** The first version also passed the request to the other origin, for a `close` at the one that stands by. That origin refuses the command anyway, so the call was removed.
+**Wrong guesses.** An outside test of the fix found two new ways for `close` to fail. A watch still counted as owing during any scan of over a second, and with the shorter rest that was most of the time on a slow share.
+Only its first scan and a requested one count now. And the request was not passed to the origin that stands by, which can run a watch of its own.
+TestAWatchOwesNothingDuringASlowScanThatNobodyAskedFor and TestAWatchAtTheOriginThatStandsByIsAskedToLookToo show those.

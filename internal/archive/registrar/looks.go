@@ -17,7 +17,7 @@ import (
 // lookPatience is how long a closing waits for those answers.
 const lookPatience = time.Minute
 
-// awaitLooks returns once each station in touch has looked afresh, or has said that it owes something anyway.
+// awaitLooks returns once each station in touch with either origin has looked afresh, or has said that it owes something anyway.
 func (r *Registrar) awaitLooks(ctx context.Context) error {
 	request := rpc.LookRequest{Number: unit.Instant(r.Env.Rand().Int64() | 1)}
 	r.debts.look.Store(&request)
@@ -33,8 +33,18 @@ func (r *Registrar) awaitLooks(ctx context.Context) error {
 		if r.Now() >= giveUp {
 			return fmt.Errorf("the station of %q has not finished looking through its folders. Stop its watch, which then looks once more, and run this command again", all[i].Telescope)
 		}
+		r.askOtherToLook(ctx, request)
 		if !task.Sleep(ctx, r.Tick/confersPerTick) {
 			return ctx.Err()
 		}
+	}
+}
+
+// askOtherToLook passes the request on to the watches that the other origin runs. The next round tries again.
+func (r *Registrar) askOtherToLook(ctx context.Context, request rpc.LookRequest) {
+	if other, _, _ := r.other(); r.partnerAnswers() {
+		ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
+		defer cancel()
+		rpc.AskToLook.Call(ctx, r.Endpoint, other, request)
 	}
 }

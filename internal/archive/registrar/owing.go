@@ -118,6 +118,10 @@ func (r *Registrar) serveDebts() {
 		}
 		return r.debts.look.Load(), r.hearStation(report.Debt)
 	})
+	rpc.AskToLook.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, request rpc.LookRequest) (rpc.None, error) {
+		r.debts.look.Store(&request)
+		return rpc.None{}, nil
+	})
 	rpc.ShareDebts.Handle(r.Mux, func(_ context.Context, _ rpc.Contact, theirs []rpc.Debt) ([]rpc.Debt, error) {
 		r.debts.merge(r.Now(), theirs)
 		return r.debtsToShare(theirs), nil

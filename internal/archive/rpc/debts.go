@@ -13,6 +13,8 @@ var (
 	ReportAdding = Method[AddingReport, *LookRequest]{100, smallMessage, smallMessage, 8, shortTimeout, 0}
 	// ShareDebts gives the other origin the debts that are not settled. The reply has its own such debts, and its word on those given.
 	ShareDebts = Method[[]Debt, []Debt]{101, MaxDebts * smallMessage, MaxDebts * smallMessage, 2, shortTimeout, 0}
+	// AskToLook has the other origin give a request to the watches that it runs itself.
+	AskToLook = Method[LookRequest, None]{108, smallMessage, smallMessage, 2, shortTimeout, 0}
 )
 
 // LookRequest asks a station to examine all of its files afresh.

@@ -10,7 +10,7 @@ import (
 // A request is a number that the origin has drawn.
 type look struct {
 	asked, answered unit.Instant
-	// began is when the present look for new files began, or zero if none is under way.
+	// began is when the job began, or zero once it has been through its files. Later scans do not make it owe, however slow they are.
 	began time.Time
 }
 
@@ -25,7 +25,6 @@ func (s *adder) noteRequest(request unit.Instant) {
 
 // beginLook returns the request that a thorough scan would now answer, and whether that is still due.
 func (s *adder) beginLook() (request unit.Instant, due bool) {
-	s.noteScan(s.env.Now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.look.asked, s.look.isDue()
@@ -39,7 +38,7 @@ func (s *adder) endLook(request unit.Instant) {
 	s.look.answered = request
 }
 
-// noteScan takes the time at which a look for new files began, or zero once it has ended.
+// noteScan takes the time at which the first look for files began, or zero once it has ended.
 func (s *adder) noteScan(began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -202,3 +202,19 @@ func TestAWatchOwesForAsLongAsItsOwnFolderIsOutOfReach(t *testing.T) {
 		t.Errorf("it owes %d once the share is back: %v", s.countOwed(), err)
 	}
 }
+
+func TestAWatchOwesNothingDuringASlowScanThatNobodyAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := quietWatch(t, 0, func(AddEvent) {})
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		s.depositor = &upload.Depositor{Pause: time.Second, ReportDebt: func(_ context.Context, word rpc.Debt) error {
+			if word.Left > 0 {
+				t.Errorf("it said %+v", word)
+			}
+			return nil
+		}}
+		s.beginLook()
+		s.newDebtReport().run(ctx)
+	})
+}
