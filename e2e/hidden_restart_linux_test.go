@@ -39,6 +39,26 @@ func TestAnOriginThatWasHiddenShowsItsAddressOnlyWhenToldTo(t *testing.T) {
 	startOrigin(t, "--data", first.data)
 }
 
+func TestAnOriginThatWasHiddenKnowsItWhicheverFilesAreDamaged(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--server", "127.0.0.1:9")
+	first.stop()
+	for _, name := range []string{"broadcast.json", "hidden.json"} {
+		if err := os.WriteFile(filepath.Join(first.data, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		forgetful := start(t, nodeCommand(t, "origin", "--data", first.data, "--rtmp", anyPort))
+		eventually(t, "an answer", func() bool {
+			return forgetful.stdout.String() != "" || strings.Contains(forgetful.stderr.String(), "umbra: ")
+		})
+		if out, said := forgetful.stdout.String(), forgetful.stderr.String(); out != "" || forgetful.wait() == 0 || !strings.Contains(said, "--server") {
+			t.Fatalf("with an empty %s and without --server, it prints %q and %q", name, out, said)
+		}
+	}
+	startOrigin(t, "--data", first.data, "--advertise", "127.0.0.1").stop()
+	startOrigin(t, "--data", first.data)
+}
+
 func TestAServerOnTheEarlierLinkCarriesTheShowOfAnOriginThatHasGoneBehindIt(t *testing.T) {
 	if !inOwnNetworkWithNAT(t) {
 		return

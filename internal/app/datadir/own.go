@@ -19,7 +19,7 @@ const perBroadcast = `(played|served|keepers)-a[e-h][a-z2-7]{14,}\.json`
 var (
 	// ownName matches each file that umbra writes at the top of a data folder, finished or not.
 	ownName = regexp.MustCompile(`^(lock|(origin|peer|machine)\.key|(history|event)\.jsonl|settings\.json\.copy|umbra-service\.conf|` + perBroadcast +
-		`|(secrets|ports|settings|traffic|drive|broadcast|programme|servers|encoders|mirrored)\.json)(\.new)?$`)
+		`|(secrets|ports|settings|traffic|drive|broadcast|programme|servers|encoders|mirrored|hidden)\.json)(\.new)?$`)
 	// dispensableName matches the records that a peer can do without, and may never write again.
 	dispensableName = regexp.MustCompile(`^` + perBroadcast + `$`)
 )

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 )
 
 // This file has what differs for an origin that stays behind its servers.
+
+// hiddenFile has a second copy of recordState.Behind, since an origin starts without a record that is lost or damaged.
+const hiddenFile = "hidden.json"
 
 // chooseServers reads --server. A backup stays behind the first origin's servers too, unless it is given an address of its own.
 func (o *origin) chooseServers() error {
@@ -73,9 +77,12 @@ func (o *origin) mayLinkTwo() bool { return len(o.Link.Origins) > 1 && !o.cfg.No
 // noteHiding compares this start with the last. An open origin calls its earlier keepers at once, so a forgotten flag would give the address away.
 func (o *origin) noteHiding() error {
 	last := o.record.current()
-	wasHidden := len(last.Behind) > 0
+	var marked []string
+	damage := o.Dir.Load(hiddenFile, &marked)
+	wasHidden := len(last.Behind) > 0 || len(marked) > 0 || damage != nil
 	if wasHidden && !o.hidden() && len(o.cfg.Advertise) == 0 {
-		return fmt.Errorf("this origin last stayed behind its servers, and would now show its address to everybody: give --server %s again, or --advertise with its address if it is to be public", strings.Join(last.Behind, ","))
+		return fmt.Errorf("this origin last stayed behind its servers, and would now show its address to everybody: give --server %s again, or --advertise with its address if it is to be public",
+			cmp.Or(strings.Join(last.Behind, ","), strings.Join(marked, ","), "with those servers"))
 	}
 	if o.cfg.Backup == nil && wasHidden != o.hidden() && (wasHidden || last.HadPeers) {
 		o.Health.Raise(health.Warning{
@@ -91,6 +98,11 @@ func (o *origin) noteHiding() error {
 	if !slices.Equal(behind, last.Behind) {
 		o.record.update(func(s *recordState) { s.Behind = behind })
 	}
+	if damage != nil || !slices.Equal(behind, marked) {
+		if err := o.Dir.Save(hiddenFile, behind); err != nil { // a full disk must not stop the show, and the record is tried again
+			o.Log.Warn("cannot note whether this origin is hidden", "err", err)
+		}
+	}
 	return nil
 }
 
@@ -100,7 +112,7 @@ func (o *origin) hide() error {
 		return err
 	}
 	o.shelter = shelter.NewOrigin(context.Background(), shelter.OriginConfig{
-		Socket: o.Socket, Servers: o.behind, Key: o.Key.Private(), Seat: forward.SeatOf(o.isBackup), Others: o.otherSite(),
+		Socket: o.Socket, Servers: o.behind, Key: o.Key.Private(), Seat: forward.SeatOf(o.isBackup), Others: o.otherSite(), Alone: o.cfg.NoBackup,
 		Pass: func() forward.Pass { return forward.Pass(o.serverPass()) },
 		Budget: func() unit.Rate {
 			return forward.BudgetFor(o.cfg.Upload, o.director.Rate(), o.director.TelescopeCount())

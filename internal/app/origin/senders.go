@@ -18,7 +18,7 @@ func (o *origin) sendersProtocol() *rpc.Guest {
 func (o *origin) takeSenders() error {
 	o.senders = receiver.New(receiver.Config{
 		Ingest: o.ingest, Archive: o.lateArchive(), Sounds: o.leftovers.sounds, Debts: o.keep, Rate: o.director.Rate, Log: o.Log,
-		Clocks: o.lastClocks,
+		Clocks: o.lastClocks, Admitted: o.shelter.AddSender,
 		Duty: func() (acting, ended bool, date unit.Instant) {
 			o.Peer.DoOrigin(func(node *failover.Broadcaster, local unit.Instant) {
 				acting, date = node.Acting() != nil, node.Date(local)

@@ -38,6 +38,8 @@ type OriginConfig struct {
 	Budget func() unit.Rate
 	// Others are what Origin.Others gave in the last run.
 	Others []netip.Addr
+	// Alone is forward.OriginConfig.Alone.
+	Alone bool
 }
 
 // Origin is safe for concurrent use. It is the socket's Tunnel, the tree's local.Shelter and the archive's rpc.Shelter.
@@ -53,7 +55,7 @@ type Origin struct {
 // NewOrigin hides the socket, and looks the servers up. It sends nothing before Run.
 func NewOrigin(ctx context.Context, cfg OriginConfig) *Origin {
 	o := &Origin{cfg: cfg}
-	end := forward.OriginConfig{Key: cfg.Key, Seat: cfg.Seat, Pass: cfg.Pass, Others: cfg.Others, Write: o.write}
+	end := forward.OriginConfig{Key: cfg.Key, Seat: cfg.Seat, Pass: cfg.Pass, Others: cfg.Others, Alone: cfg.Alone, Write: o.write}
 	rand.Read(end.Seed[:])
 	o.end = forward.NewOrigin(end)
 	o.end.Budget = cfg.Budget()
@@ -107,6 +109,11 @@ func (o *Origin) Run(ctx context.Context) {
 			o.noteOwnAddresses()
 		}
 	})
+	following.Go(func() {
+		for wait.For(ctx, time.Second) {
+			o.checkDoors()
+		}
+	})
 	for wait.For(ctx, o.advance().Sub(now())) {
 	}
 }
@@ -117,6 +124,13 @@ func (o *Origin) advance() unit.Instant {
 	defer o.mu.Unlock()
 	o.end.Budget, o.payload = budget, 0
 	return o.end.Advance(now())
+}
+
+func (o *Origin) checkDoors() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.payload = 0
+	o.end.CheckDoors(now())
 }
 
 func (o *Origin) followName(ctx context.Context, server int) {
@@ -195,6 +209,22 @@ func (o *Origin) Aliases(addrs []netip.AddrPort) []netip.AddrPort {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.end.Aliases(addrs)
+}
+
+// AddSender is forward.Origin.AddSender, until remove is called. With a nil o it does nothing.
+func (o *Origin) AddSender(peer netip.AddrPort) (remove func()) {
+	if o == nil {
+		return func() {}
+	}
+	peer = netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.end.AddSender(peer)
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.end.RemoveSender(peer)
+	}
 }
 
 // Hosts implements rpc.Shelter.

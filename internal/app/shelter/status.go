@@ -101,7 +101,7 @@ func (w *Watch) Look() {
 	w.Health.RaiseIf(w.flooded > 0, health.Warning{
 		Code: "shelter-flooded", Severity: health.Notice,
 		Text:   fmt.Sprintf("More has come for this origin than the %.3g Mbps that each server passes on, so the servers have dropped some.", cfg.Budget().InMbps()),
-		Advice: "Repairs, keepers and senders come first, and joiners ask the servers themselves. Nothing need be done unless viewers lose seconds.",
+		Advice: "Senders, keepers and repairs each keep a part of it, and joiners ask the servers themselves. Nothing need be done unless viewers lose seconds.",
 	})
 }
 

@@ -49,6 +49,8 @@ type testServer struct {
 	*Server
 	addr netip.AddrPort
 	down bool
+	// shut says that its doors let nothing in.
+	shut bool
 	got  []letter
 	sent map[Door][]letter
 }
@@ -107,7 +109,7 @@ func (w *world) post(from, to netip.AddrPort, data []byte) {
 		}
 		for _, s := range w.servers {
 			switch {
-			case s.down || s.addr.Addr() != to.Addr():
+			case s.down || s.addr.Addr() != to.Addr() || s.shut && s.addr != to:
 			case s.addr != to:
 				s.ReceiveAtDoor(w.now, Door{Seat: Seat(to.Port() - First.Port(s.addr.Port()))}, path, data)
 			default:
@@ -128,7 +130,9 @@ func (w *world) deliver() {
 func (w *world) run(length time.Duration) {
 	for end := w.now.Add(length); w.now < end; w.now = w.now.Add(10 * time.Millisecond) {
 		for _, o := range w.origins {
-			o.Advance(w.now)
+			if o.Advance(w.now); time.Duration(w.now)%time.Second == 0 {
+				o.CheckDoors(w.now)
+			}
 		}
 		w.deliver()
 	}
@@ -352,10 +356,10 @@ func TestTheShieldKeepsToItsBudgetAndLetsRepairsAndAcksThrough(t *testing.T) {
 	}
 }
 
-func TestTheShareOfEstablishedPeersCarriesEveryTelescope(t *testing.T) {
+func TestTheSendersShareCarriesEveryTelescope(t *testing.T) {
 	const stream = 2 * unit.Mbps
 	for telescopes := range 9 {
-		if share := BudgetFor(10*unit.Mbps, stream, telescopes).Times(shares[established]); share < stream.Times(1.2*float64(telescopes)) {
+		if share := BudgetFor(10*unit.Mbps, stream, telescopes).Times(sendersShare); share < stream.Times(1.2*float64(telescopes)) {
 			t.Errorf("%d telescopes can count on %v", telescopes, share)
 		}
 	}
@@ -434,4 +438,26 @@ func TestASparePortMovesToAServerThroughWhichItsPeerAnswers(t *testing.T) {
 	if first := len(w.servers[0].sent[door]); first < 5 || len(o.got) < 45 {
 		t.Errorf("the first server was tried for %d s, which must outlast a handshake, and %d of 60 calls were answered", first, len(o.got))
 	}
+}
+
+func TestADoorThatClosesLaterIsNoticedAndAvoidedUntilItOpens(t *testing.T) {
+	w := newWorld(1, rightPass, rightPass)
+	o, one, two := w.origins[0], w.servers[0], w.servers[1]
+	check := func(problem Problem, published *testServer) {
+		t.Helper()
+		if got, door := o.Status(w.now)[0].Problem, o.Publish(w.now, First.DoorAt(one.addr)); got != problem || door != First.DoorAt(published.addr) {
+			t.Errorf("the problem is %q, want %q, and viewers are told of %v", got, problem, door)
+		}
+	}
+	one.shut = true
+	w.run(closedAfter + 2*setupEvery)
+	check(DoorClosed, two)
+	one.shut = false
+	w.run(setupEvery + pingEvery)
+	check(NoProblem, one)
+	one.down = true // a silent server's door is not closed
+	w.run(2 * closedAfter)
+	one.down = false
+	w.run(2 * pingEvery)
+	check(NoProblem, one)
 }

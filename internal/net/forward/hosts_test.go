@@ -82,3 +82,16 @@ func TestASitesIPv4AddressIsKnownThoughItsTunnelIsOverIPv6(t *testing.T) {
 		t.Errorf("the origin has got %v", backup.got)
 	}
 }
+
+func TestAnOriginThatIsAloneIgnoresWhereTheServersOnceSawTheOther(t *testing.T) {
+	w := newWorld(2, rightPass)
+	o, backup := w.addOrigin(First), w.addOrigin(Backup)
+	o.cfg.Alone, w.origins = true, []*testOrigin{o} // it starts while the servers still take the earlier two for running
+	if w.run(2 * time.Second); len(o.Others()) > 0 {
+		t.Errorf("it believes in another origin at %v", o.Others())
+	}
+	w.origins = append(w.origins, backup)
+	if w.run(2 * time.Second); !slices.Contains(o.Hosts(), backup.addr.Addr()) {
+		t.Errorf("another origin is running, and the hosts are %v", o.Hosts())
+	}
+}

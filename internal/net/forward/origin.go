@@ -35,6 +35,8 @@ type OriginConfig struct {
 	Pass func() Pass
 	// Others are what Origin.Others gave in the last run.
 	Others []netip.Addr
+	// Alone says that the other origin has been given up, so that it does not matter where the servers once saw it.
+	Alone bool
 	// Write sends a datagram from the origin's port.
 	Write func(to netip.AddrPort, data []byte)
 }
@@ -57,6 +59,7 @@ type Origin struct {
 	// A peer is answered through the door that it last used, since its router may let no other in.
 	routes, oldRoutes map[netip.AddrPort]route
 	spares            map[uint32]*SparePort
+	senders           map[netip.AddrPort]int // how many connections each has
 	room              [maxPayload + Overhead]byte
 }
 
@@ -80,6 +83,7 @@ type tunnel struct {
 	*session
 	knock    []byte
 	doorOpen bool
+	knocks   int // since the last that came back
 	// idle says that LinkedServers others are forwarding. The origin's line then has no budget for this one's door.
 	idle                       bool
 	openedAt, heardAt, setupAt unit.Instant
@@ -92,7 +96,7 @@ func (t *tunnel) live(now unit.Instant) bool {
 
 // NewOrigin returns one that has no servers yet.
 func NewOrigin(cfg OriginConfig) *Origin {
-	o := &Origin{cfg: cfg, random: rand.NewChaCha8(cfg.Seed), others: cfg.Others, routes: map[netip.AddrPort]route{}, spares: map[uint32]*SparePort{}}
+	o := &Origin{cfg: cfg, random: rand.NewChaCha8(cfg.Seed), others: cfg.Others, routes: map[netip.AddrPort]route{}, spares: map[uint32]*SparePort{}, senders: map[netip.AddrPort]int{}}
 	o.random.Read(o.process[:])
 	return o
 }
@@ -168,6 +172,17 @@ func (o *Origin) ping(now unit.Instant, t *tunnel) {
 	}
 }
 
+// CheckDoors knocks at the doors that were found open, since a firewall may close one at any time. Call it once a second.
+func (o *Origin) CheckDoors(now unit.Instant) {
+	for _, t := range o.tunnels {
+		if t.doorOpen && t.live(now) {
+			t.doorOpen = t.knocks < int(closedAfter/time.Second)
+			t.knocks++
+			o.cfg.Write(o.cfg.Seat.DoorAt(t.addr), t.knock)
+		}
+	}
+}
+
 func (o *Origin) linked() []*tunnel { return o.tunnels[:min(len(o.tunnels), LinkedServers)] }
 
 // Receive takes any datagram that has come to the origin's port. If that holds a peer's, it returns that and the peer's address.
@@ -217,7 +232,9 @@ func (o *Origin) take(now unit.Instant, t *tunnel, f frame) (peer netip.AddrPort
 		return o.takeAtSpare(f)
 	case f.content != overUDP && f.content != overTCP || !f.peer.IsValid():
 	case f.payload[0] == FirstByte:
-		t.doorOpen = t.doorOpen || bytes.Equal(f.payload, t.knock)
+		if bytes.Equal(f.payload, t.knock) {
+			t.doorOpen, t.knocks = true, 0
+		}
 	case o.mayComeBy(now, t, f.peer):
 		o.note(f.peer, route{t, f.content})
 		return f.peer, f.payload
@@ -289,6 +306,9 @@ func (o *Origin) Send(now unit.Instant, to netip.AddrPort, data []byte) {
 	if data[0] == beaconByte {
 		copies = beaconCopies
 	} else if r := o.routeTo(to); !toOrigin && r.tunnel != nil && r.live(now) {
+		if o.senders[to] > 0 {
+			r.content |= toSender
+		}
 		o.cfg.Write(r.addr, r.seal(frame{r.content, to, data}))
 		return
 	}
@@ -309,6 +329,16 @@ func (o *Origin) Send(now unit.Instant, to netip.AddrPort, data []byte) {
 				copies--
 			}
 		}
+	}
+}
+
+// AddSender gives a peer that has proved a stream key the senders' share of its door, until a RemoveSender for each call.
+func (o *Origin) AddSender(peer netip.AddrPort) { o.senders[peer]++ }
+
+// RemoveSender undoes one AddSender.
+func (o *Origin) RemoveSender(peer netip.AddrPort) {
+	if o.senders[peer]--; o.senders[peer] <= 0 {
+		delete(o.senders, peer)
 	}
 }
 
@@ -389,9 +419,11 @@ func (o *Origin) Others() []netip.Addr { return o.others }
 func (o *Origin) noteOthers() {
 	var seen []netip.Addr
 	for _, t := range o.tunnels {
-		seen = append(seen, t.Others...)
+		if t.HasOther || !o.cfg.Alone {
+			seen = append(seen, t.Others...)
+		}
 	}
-	if len(seen) > 0 {
+	if len(seen) > 0 || o.cfg.Alone {
 		o.others = sortedSet(seen)
 	}
 }

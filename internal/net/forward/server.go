@@ -183,7 +183,7 @@ func (s *Server) admit(now unit.Instant, c *caller) {
 	s.callers = slices.DeleteFunc(s.callers, func(old *caller) bool { return old.process == c.process || crowded && !old.live(now) })
 	s.callers = bounded.Push(s.callers, c, maxCallers)
 	if s.shields[c.seat] == nil {
-		s.shields[c.seat] = &shield{salt: s.random.Uint64()}
+		s.shields[c.seat] = &shield{salt: s.random.Uint64(), senders: map[netip.AddrPort]unit.Instant{}}
 	}
 }
 
@@ -203,8 +203,11 @@ func (s *Server) take(now unit.Instant, c *caller, f frame) (door netip.AddrPort
 	case f.content == atSpare:
 		s.sendFromSpare(now, c.seat, f)
 	default:
+		if f.content&toSender != 0 {
+			s.shields[c.seat].sentToSender(now, f.peer)
+		}
 		s.shields[c.seat].sent(now, f.peer, f.payload)
-		s.cfg.WriteAtDoor(Door{Seat: c.seat}, datagram.Path{Remote: f.peer, Local: c.localFor(f.peer), OverUDP: f.content == overUDP}, f.payload)
+		s.cfg.WriteAtDoor(Door{Seat: c.seat}, datagram.Path{Remote: f.peer, Local: c.localFor(f.peer), OverUDP: f.content&^toSender == overUDP}, f.payload)
 	}
 	return door, nil
 }

@@ -35,6 +35,9 @@ const (
 	otherOrigin                    // a datagram to or from an origin, and that origin's seat
 	atSpare                        // a peer's datagram, and the name of a spare port
 
+	// toSender is added to overUDP or overTCP by an origin whose peer has proved a stream key.
+	toSender content = 0x20
+
 	hasIPv4, hasIPv6 = 0x40, 0x80
 )
 

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"encoding/binary"
+	"maps"
 	"net/netip"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // BudgetFor returns what each server may pass on to an origin. LinkedServers do so at once, and take half of a line that is as wide
-// downwards as upwards. But all the telescopes' senders may use one door, and the share for established peers must carry them.
+// downwards as upwards. But all the telescopes' senders may use one door, and their share must carry them.
 func BudgetFor(upload, stream unit.Rate, telescopes int) unit.Rate {
 	const perTelescope, beside = 2.5, 0.5 // in streams
 	return max(upload/(2*LinkedServers), stream.Times(perTelescope*float64(max(telescopes, 1))+beside))
@@ -20,7 +21,7 @@ func BudgetFor(upload, stream unit.Rate, telescopes int) unit.Rate {
 type class uint8
 
 const (
-	// established is from a peer with which the origin has a connection: a keeper, a sender, a station or a viewer.
+	// established is from a peer with which the origin has a connection, which anybody with the link can open.
 	established class = iota
 	// urgent asks for a repair, tells of a stall, or opens a connection of the archive's.
 	urgent
@@ -31,9 +32,14 @@ const (
 // shares are the parts of the budget that are kept for each class. A class may also use what the others leave.
 var shares = [classes]float64{established: 0.5, urgent: 0.35, other: 0.15}
 
+// sendersShare is kept for those who have proved a stream key, while any of them uses the door. The classes then divide the rest.
+const sendersShare = 0.5
+
 const (
 	// burst is for how long a share may be overdrawn.
 	burst = 200 * time.Millisecond
+	// sendersBurst is longer, since a keyframe comes all at once.
+	sendersBurst = 2 * burst
 	// A host is heavy once it is heavyAfter ahead of one part in heavyPart of the budget. It gets only what the light hosts in its class leave.
 	heavyPart, heavyAfter = 32, time.Second
 	// establishedFor is how long a peer counts as established after the origin has last sent on its connection. Idle ones are kept alive sooner.
@@ -50,8 +56,12 @@ type shield struct {
 	salt    uint64
 	total   unit.Bucket
 	classes [classes]unit.Bucket
-	hosts   [shieldPlaces]unit.Bucket
-	peers   [shieldPlaces]struct {
+	// senders has the time until which each counts as one, and anySender the latest of those.
+	senders     map[netip.AddrPort]unit.Instant
+	anySender   unit.Instant
+	fromSenders unit.Bucket
+	hosts       [shieldPlaces]unit.Bucket
+	peers       [shieldPlaces]struct {
 		hash  uint64
 		until unit.Instant
 	}
@@ -67,13 +77,26 @@ func (s *shield) hash(addr netip.Addr, port uint16) uint64 {
 }
 
 // sent notes a datagram of the origin's. It sends on a connection only to a peer that has proved its address.
+// QUIC's stateless reset looks like such a datagram but answers anybody, so nothing of that size counts.
 func (s *shield) sent(now unit.Instant, to netip.AddrPort, datagram []byte) {
-	if onConnection(datagram[0]) {
+	if onConnection(datagram[0]) && (datagram[0]&formBits != quicShort || len(datagram) != resetBytes) {
 		hash := s.hash(to.Addr(), to.Port())
 		place := &s.peers[hash%shieldPlaces]
 		place.hash, place.until = hash, now.Add(establishedFor)
 	}
 }
+
+// sentToSender notes that the origin has vouched for a sender at an address.
+func (s *shield) sentToSender(now unit.Instant, to netip.AddrPort) {
+	if s.senders[to] == 0 {
+		maps.DeleteFunc(s.senders, func(_ netip.AddrPort, until unit.Instant) bool { return until <= now })
+	}
+	s.anySender = now.Add(establishedFor)
+	s.senders[to] = s.anySender
+}
+
+// resetBytes is the size of every stateless reset of quic-go's.
+const resetBytes = 42
 
 // First bytes, by RFC 7983 and RFC 9000.
 const (
@@ -125,16 +148,28 @@ func (s *shield) isHeavy(now unit.Instant, addr netip.Addr, c class, size int) b
 
 // admits charges a datagram, as it will be on the origin's line, if the budget has room for it.
 func (s *shield) admits(now unit.Instant, from netip.AddrPort, datagram []byte) bool {
-	size, c := len(datagram)+Overhead+wire.IPOverhead, s.classOf(now, from, datagram)
-	allowed := burst
-	if s.isHeavy(now, from.Addr(), c, size) {
-		allowed = burst / 2
-	}
-	if !s.classes[c].Take(now, s.rate.Times(shares[c]), size, allowed) && s.total.Backlog(now) > burst/2 {
+	size := len(datagram) + Overhead + wire.IPOverhead
+	if !s.takeFromShare(now, from, datagram, size) && s.total.Backlog(now) > burst/2 {
 		s.refused++
 		return false
 	}
 	s.total.Charge(now, s.rate, size)
 	s.passed++
 	return true
+}
+
+// takeFromShare charges the part of the budget that a datagram can count on, if that has room.
+func (s *shield) takeFromShare(now unit.Instant, from netip.AddrPort, datagram []byte, size int) bool {
+	rate := s.rate
+	if now < s.anySender {
+		if now < s.senders[from] {
+			return s.fromSenders.Take(now, rate.Times(sendersShare), size, sendersBurst)
+		}
+		rate = rate.Times(1 - sendersShare)
+	}
+	c, allowed := s.classOf(now, from, datagram), burst
+	if s.isHeavy(now, from.Addr(), c, size) {
+		allowed = burst / 2
+	}
+	return s.classes[c].Take(now, rate.Times(shares[c]), size, allowed)
 }

@@ -8,6 +8,8 @@ import (
 	"crypto/hmac"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -34,7 +36,9 @@ type Config struct {
 	Clocks func() [2]uint64
 	// Rate gives the stream's.
 	Rate func() unit.Rate
-	Log  *slog.Logger
+	// Admitted, if it is set, is told the address of each connection that has proved a stream key. Its result is called when that ends.
+	Admitted func(netip.AddrPort) (ended func())
+	Log      *slog.Logger
 }
 
 // Receiver is safe for concurrent use.
@@ -120,6 +124,9 @@ func (r *Receiver) serve(conn *quic.Conn) error {
 		return err
 	}
 	tooSlow.Stop()
+	if from, ok := conn.RemoteAddr().(*net.UDPAddr); ok && r.cfg.Admitted != nil {
+		defer r.cfg.Admitted(from.AddrPort())()
+	}
 	key := feedKey{pass.Telescope(), hello.Tape}
 	if hello.Joins != 0 {
 		c, found := r.connections.Load(hello.Joins)
