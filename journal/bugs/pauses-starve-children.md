@@ -27,7 +27,7 @@ It lets children go only if they fall behind.
 | A queue of 10 ms, 50 ms | 113 to 293 | 0 | 13 |
 | A policer of 64 kB, 50 ms | 383 to 392 | 0 | 13 |
 
-On real processes nobody loses a second in the first two cases above, and the crowd's lag stays at 1.2 s. Simulated runs without such pauses are unchanged.
+On real processes under the quota nobody loses a second now. The crowd's lag stays at 1.2 s, also with 45% withheld, and up to 9% of it then has the small picture. Simulated runs without such pauses are unchanged.
 
 **Cost.** A pausing peer sends bursts of up to 60 ms, and takes joiners a few at a time. Behind a short queue it loses some datagrams once in five minutes, to learn that it must not.
 
