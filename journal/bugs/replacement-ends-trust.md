@@ -11,3 +11,6 @@ The list from the other's reports still counts while no decision is known, as in
 **Tests.** TestAReplacedFirstOriginEndsNoTrust and TestTrustOutlastsTheDamageOrLossOfABackupsFiles failed before. TestTrustEndsOnceNeitherOriginNamesAKeeper and TestOnlyAFlagThatIsTakenOutEndsTrust guard the way out.
 
 **Cost.** The decision has room for 12 keepers, where a report had 64. A first origin that names none now follows a backup that does.
+
+**A bug that the fix brought.** A later outside test upgraded a pair from 7f95fef8 whose trust had been ended while the backup was off. There was no decision, so the backup's stored list came back at both origins, and nothing was archived.
+A first origin that comes from such a folder with no flag now assumes that no keeper is trusted. The test is TestAFirstOriginThatIsUpgradedWithNoFlagTrustsNoKeeper.

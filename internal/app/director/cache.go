@@ -31,7 +31,7 @@ func (d *Director) save() error {
 	if set.Digest() == d.cache.saved {
 		return nil
 	}
-	err := d.cfg.Dir.Save(programmeFile, stored{Flags: d.cfg.Flags, Decisions: set.All()})
+	err := d.cfg.Dir.Save(programmeFile, stored{DecidesTrust: true, Flags: d.cfg.Flags, Decisions: set.All()})
 	if err == nil {
 		d.cache.saved = set.Digest()
 	}

@@ -21,6 +21,8 @@ const programmeFile = "programme.json"
 type stored struct {
 	Flags                         // as they were last given
 	Decisions []decision.Decision `json:"decisions,omitempty"`
+	// DecidesTrust is false in the file of a release in which --trusted-keeper made no decision.
+	DecidesTrust bool `json:"decides_trust,omitempty"`
 
 	// Earlier releases wrote these in place of Decisions.
 	OldProgramme  programme `json:"programme,omitzero"`
@@ -57,6 +59,7 @@ func Open(cfg Config) (*Director, error) {
 	if _, asOf := set.Ended(); cfg.EndedAt > asOf || cfg.Ended && asOf == 0 {
 		set = set.Merge(set.NextEnd(cfg.EndedAt, cfg.Ended))
 	}
+	set = set.Merge(last.trustBeforeUpgrade(cfg.Flags)...)
 	if cfg.Flags.Backup {
 		set = set.Merge(decision.Decision{Key: decision.Backup, Value: "has run", Basis: decision.Decided, At: 1})
 	}
@@ -65,6 +68,15 @@ func Open(cfg Config) (*Director, error) {
 		d.log.moments.restoreBefore = cfg.Now
 	}
 	return d, nil
+}
+
+// trustBeforeUpgrade says that no keeper is trusted, if a first origin comes from such a release with no flag. Its command was all that counted then.
+// Any decision outranks this, but the list that a backup has stored does not.
+func (s stored) trustBeforeUpgrade(given Flags) []decision.Decision {
+	if s.DecidesTrust || s.Rate == 0 || s.isCopy || s.Backup || given.Backup || given.Trusted != "" {
+		return nil
+	}
+	return []decision.Decision{{Key: decision.Trusted, Basis: decision.Assumed, At: 1}}
 }
 
 // start returns the decisions with which an origin starts. newBroadcast says that its key was made just now.
