@@ -22,7 +22,7 @@ import (
 var originKey = keyOf(100)
 
 // startKeeper returns a node that answers calls but does not gossip, so it knows only what a test tells it.
-func startKeeper(t *testing.T, number int) (*Node, rpc.Contact) {
+func startKeeper(t *testing.T, number int, adjust ...func(*Node)) (*Node, rpc.Contact) {
 	socket, closeSocket, err := rpc.OpenQUIC(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(closeSocket)
@@ -32,6 +32,9 @@ func startKeeper(t *testing.T, number int) (*Node, rpc.Contact) {
 	}, func() int64 { return math.MaxInt64 })
 	must(t, err)
 	rpc.Replicate.Handle(n.Mux, n.AnswerReplicate)
+	for _, change := range adjust {
+		change(n)
+	}
 	serve, err := n.Endpoint.Listen(n.Mux, nil)
 	must(t, err)
 	ctx, stop := context.WithCancel(t.Context())

@@ -25,7 +25,7 @@ const (
 var (
 	errChanged     = errors.New("it changed while it was read")
 	errMovedInScan = errors.New("it was moved or deleted while its folder was listed; if it was only renamed, run the same command again")
-	errUnlisted    = errors.New("the folder is there, but cannot be listed: if it is on a network share, mount that again or copy the folder")
+	errUnlisted    = errors.New("the folder is there, but cannot be listed: if it is on a network share, mount that again, or add a copy and leave this one out with --exclude")
 )
 
 // file is one state of a file at the station. It changes whenever the file does, as
