@@ -36,7 +36,7 @@ const (
 	adminFile = "desk.json"
 	// jobVersion goes in front of the secret. Change it whenever a field of adminJob is added or changes its meaning, because gob
 	// drops the fields that it does not know. Releases without a version see a wrong secret, so they do nothing either.
-	jobVersion = "job-3 "
+	jobVersion = "job-4 "
 	// versionHeader is in every reply of an origin that has a jobVersion.
 	versionHeader = "Umbra-Job-Version"
 	// maxJobBytes leaves room for a watch that resumes after a million files.

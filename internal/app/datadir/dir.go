@@ -226,6 +226,7 @@ func OneBitApart(a, b string) bool {
 }
 
 func decode(text []byte, record any) error {
+	text = bytes.TrimPrefix(text, []byte("\uFEFF")) // some editors on Windows put that mark first
 	if flippedHead(text) {
 		text = append([]byte(head), text[len(head):]...)
 	}

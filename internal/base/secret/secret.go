@@ -92,7 +92,8 @@ func CheckFolder(ctx context.Context, path string) error {
 				return nil // a web server's packed copy of a file that is searched itself
 			}
 		}
-		if err := CheckFile(ctx, at); errors.As(err, new(Found)) || err == ErrUnopened {
+		// Git packs its own history, which a host that publishes a branch does not serve.
+		if err := CheckFile(ctx, at); errors.As(err, new(Found)) || err == ErrUnopened && !strings.HasPrefix(name, ".git/objects/") {
 			return fmt.Errorf("%s: %w", at, err)
 		}
 		return ctx.Err()
