@@ -742,6 +742,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Going back took the viewer's store for the show](going-back-takes-its-store-for-the-show.md)
 - [One hiccup a second tied a viewer to a parent that had no stream](hiccups-excuse-a-dry-parent.md)
 - [A hung camera in reserve got pictures of a break archived](hung-reserve-archives-a-break.md)
+- [A new command at an old origin undid a correction](jobs-kept-their-version.md)
+- [The manual's recipe made a film of 57 years](joined-seconds-last-decades.md)
 - [A watch on a large folder missed frames with no word](large-watch-misses-frames.md)
 - [A large withdrawal let an outdated keeper bring an earlier one back](large-withdrawal-revives-an-earlier-one.md)
 - [An encoder that began behind passed for live](late-encoder-passes-for-live.md)
@@ -752,6 +754,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Once a backup had ever run, viewers gave no lost seconds back](no-give-back-after-a-backup.md)
 - [Each viewer of an older release counted as 65,536 people](old-viewer-counts-as-65536.md)
 - [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
+- [A git clone and an edited secrets.json were refused](ordinary-files-were-refused.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
