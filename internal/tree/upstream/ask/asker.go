@@ -159,7 +159,10 @@ func (a *Asker) Advance(now unit.Instant) unit.Instant {
 	n := a.Node
 	purpose, wanted := a.purpose()
 	if !wanted || a.Viewer.Waitlisted(now) {
-		a.origin, a.entry, a.firstOpen, a.referrals, a.spread = turn{}, turn{}, 0, 0, false
+		a.origin, a.entry, a.referrals, a.spread = turn{}, turn{}, 0, false
+		if !wanted || !a.sheltersOrigin() {
+			a.firstOpen = 0
+		}
 		return unit.Never
 	}
 	if purpose == wire.ToJoin && now < a.quietUntil && a.Bringing(now) == 0 {
@@ -195,6 +198,10 @@ func (a *Asker) Advance(now unit.Instant) unit.Instant {
 	}
 	return min(cmp.Or(a.origin.due, unit.Never), cmp.Or(a.entry.due, unit.Never))
 }
+
+// sheltersOrigin reports whether the node is one of a hidden origin's servers. Such a node asks the origin even while it is waitlisted,
+// so it must remember that a question went unanswered, or it would never leave a door that leads nowhere.
+func (a *Asker) sheltersOrigin() bool { return a.Node.BelongsAtTop() && !a.Node.Hidden() }
 
 // leavesItToEntries reports whether the node puts off its first question to the origin, the longer the larger the crowd is.
 // With a small picture the origin keeps no queue that matters, so entry peers have all that a viewer needs.
@@ -267,7 +274,7 @@ func (a *Asker) Round(now unit.Instant, dialling, wantsTime bool) {
 	}
 	a.enlist(now)
 	// When all servers have been away, only a hidden origin has the stream. Entry peers that offer dead places must not put that question off.
-	if purpose, wanted := a.purpose(); wanted && n.BelongsAtTop() && !n.Hidden() && now >= a.topAt {
+	if purpose, wanted := a.purpose(); wanted && a.sheltersOrigin() && now >= a.topAt {
 		a.topAt = now.Add(tuning.SlowRound)
 		a.AskOrigin(now, purpose)
 	}
