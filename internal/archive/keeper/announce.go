@@ -35,6 +35,7 @@ type self struct {
 	filtered           bool           // see judgeRouter
 	routerPassedAt     netip.AddrPort // in this run; only testReachability uses it
 	proof              openProof
+	site               hiddenSite
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 
 	record  *membership.Record
@@ -88,6 +89,7 @@ func (k *Keeper) announce(ctx context.Context) {
 			k.self.mu.Unlock()
 		}
 		k.noteOriginMachine()
+		k.askAboutSite(ctx)
 		k.publish(false)
 		if k.viewing() && k.need.unannounced.Swap(false) {
 			k.Gossip.VisitOrigin(ctx) // which is waiting to ask it for chunks
@@ -106,7 +108,7 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	now, changes := k.Now(), k.store.Changes()
 	me := placement.Keeper{
-		Addr: s.addr, OtherAddr: s.otherAddr, Machine: k.Machine, Open: s.open && !k.emptied(), Viewing: k.viewing(),
+		Addr: s.addr, OtherAddr: s.otherAddr, Machine: k.Machine, Open: s.open && !k.emptied() && !s.site.has(s.addr), Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	me.Proven = s.proof.holdsAt(k.Node, s.addr, s.open)

@@ -48,6 +48,7 @@ func serve(keeper *Keeper) {
 		}
 		return k.store.Manifest(k.halves.Resolve(id))
 	})
+	rpc.TellAtSite.Handle(k.Mux, k.noteAtSite)
 	rpc.Get.Handle(k.Mux, k.servePiece)
 	rpc.Get.Refer(k.Mux, k.referElsewhere)
 	rpc.GetForKeeper.Handle(k.Mux, k.servePiece)

@@ -115,6 +115,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.Network.OfOrigin = n.Self == broadcast
 	if socket, hidden := cfg.Socket.(rpc.Sheltered); hidden {
 		n.Network.HiddenAt = socket.Shelter.Hosts
+		rpc.StillAtSite.Handle(n.Mux, n.answerStillAtSite)
 	}
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = NewRoster(broadcast, n.Network.Counts)
@@ -225,6 +226,9 @@ func (n *Node) Run(ctx context.Context, connections *unit.Limiter, tasks ...func
 	serve, err := n.Endpoint.Listen(n.Mux, connections)
 	if err != nil {
 		return err
+	}
+	if n.Network.HiddenAt != nil {
+		tasks = append(tasks, n.tellKeepersAtSite)
 	}
 	group := task.NewGroup(ctx)
 	for _, task := range append(tasks, serve, n.Gossip.rounds, n.Gossip.visitOrigin, n.saveAndResolve, n.Gossip.resolveRivals) {

@@ -5,6 +5,13 @@ import (
 	"net/netip"
 )
 
+var (
+	// TellAtSite is a hidden origin's word to a keeper that this address of the keeper's is at an origin's site.
+	TellAtSite = Method[netip.AddrPort, None]{130, smallMessage, smallMessage, 2, shortTimeout, 0}
+	// StillAtSite asks whether the caller is at such a site. Only a hidden origin answers it.
+	StillAtSite = Method[None, bool]{131, smallMessage, smallMessage, 4, shortTimeout, 0}
+)
+
 // Shelter is the servers behind which an origin stays. All that its socket sends goes through them.
 type Shelter interface {
 	// Hosts returns the true addresses of the origins. Only they know those.

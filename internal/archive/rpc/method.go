@@ -119,7 +119,7 @@ func (m Method[Request, Reply]) exchange(ctx context.Context, e *Endpoint, l *po
 // Handle has mux answer the method.
 func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context, from Contact, request Request) (Reply, error)) {
 	mux.routes[m.id] = route{
-		originOnly: slices.Contains([]byte{Acknowledge.id, Vouch.id, KeepChunk.id, ListRecent.id, GetRecent.id, HoldChunk.id, Summon.id, Confer.id, ShareDebts.id, AskToLook.id, RegisterForOther.id, AskAssurance.id}, m.id),
+		originOnly: slices.Contains([]byte{Acknowledge.id, Vouch.id, KeepChunk.id, ListRecent.id, GetRecent.id, HoldChunk.id, Summon.id, TellAtSite.id, Confer.id, ShareDebts.id, AskToLook.id, RegisterForOther.id, AskAssurance.id}, m.id),
 		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.timeout / 2, pace: new(atomic.Int64),
 		answer: func(ctx context.Context, from Contact, body io.Reader, length int64) (any, error) {
 			var request Request

@@ -181,9 +181,12 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 
 // BesideOrigin reports whether a host is on the network of an origin, or of a server that the link names in an origin's place.
 func (n *Network) BesideOrigin(host netip.Addr) bool {
-	beside := func(origin netip.Addr) bool { return placement.SameNetwork(origin, host) }
-	return slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return beside(origin.Addr()) }) ||
-		n.HiddenAt != nil && slices.ContainsFunc(n.HiddenAt(), beside)
+	return slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return placement.SameNetwork(origin.Addr(), host) }) || n.AtHiddenSite(host)
+}
+
+// AtHiddenSite reports whether a host is on the network of one of HiddenAt.
+func (n *Network) AtHiddenSite(host netip.Addr) bool {
+	return n.HiddenAt != nil && slices.ContainsFunc(n.HiddenAt(), func(origin netip.Addr) bool { return placement.SameNetwork(origin, host) })
 }
 
 // OnlyInside reports whether an address is private though the link may be used from the internet.
