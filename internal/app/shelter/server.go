@@ -29,6 +29,8 @@ type Server struct {
 	// Resting stops the forwarding, as the monthly cap requires.
 	Resting atomic.Bool
 
+	limit atomic.Int64
+
 	cfg     ServerConfig
 	serving sync.WaitGroup
 
@@ -50,6 +52,7 @@ func NewServer(cfg ServerConfig) *Server {
 	s := &Server{cfg: cfg, doors: map[forward.Door]port{}}
 	end := forward.ServerConfig{
 		Broadcast: cfg.Broadcast, Pass: cfg.Pass, OpenDoor: s.open, CloseDoor: s.close, Refused: s.logRefusal,
+		Limit: func() unit.Rate { return unit.Rate(s.limit.Load()) },
 		Write: func(to datagram.Path, data []byte) {
 			cfg.Socket.WriteDirectly(to, data)
 			cfg.Socket.Forwarded(0, socket.Cost(len(data), 1)-s.payload)
@@ -66,6 +69,9 @@ func NewServer(cfg ServerConfig) *Server {
 	cfg.Socket.SetTunnel(s, false)
 	return s
 }
+
+// SetLimit gives the most that the server may send. Zero is no limit.
+func (s *Server) SetLimit(limit unit.Rate) { s.limit.Store(int64(limit)) }
 
 // Budget is forward.Server.Budget.
 func (s *Server) Budget() unit.Rate { return s.end.Budget() }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 
 	"umbra/internal/app/peer"
@@ -16,6 +17,16 @@ func (v *viewer) forwardForOrigins() (budget func() unit.Rate, stop func()) {
 	}
 	server := shelter.NewServer(shelter.ServerConfig{Socket: v.Socket, Broadcast: v.Link.Key, Pass: forward.Pass(v.cfg.Pass), Log: v.Log})
 	v.shelter = server
-	v.EachSecond(func(_ context.Context, s peer.Status) { server.Resting.Store(s.State == peer.Resting) })
+	server.SetLimit(v.mostToSend())
+	v.EachSecond(func(_ context.Context, s peer.Status) {
+		server.Resting.Store(s.State == peer.Resting)
+		server.SetLimit(v.mostToSend())
+	})
 	return server.Budget, server.Close
+}
+
+// mostToSend returns the lower of the user's limit and the declared upload, or zero if there is neither.
+func (v *viewer) mostToSend() unit.Rate {
+	limit, declared := v.settings.read().MaxUpload, v.cfg.Upload
+	return min(cmp.Or(limit, declared), cmp.Or(declared, limit))
 }

@@ -84,7 +84,7 @@ type tunnel struct {
 	knock    []byte
 	doorOpen bool
 	knocks   int // since the last that came back
-	// idle says that LinkedServers others are forwarding. The origin's line then has no budget for this one's door.
+	// idle says that LinkedServers others are forwarding, so that the origin's line has no budget for this one's door, or that it is narrow and not needed.
 	idle                       bool
 	openedAt, heardAt, setupAt unit.Instant
 	report
@@ -121,12 +121,12 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		return o.pingAt
 	}
 	o.pingAt = now.Add(pingEvery)
-	onDuty := 0
+	onDuty, wide := 0, o.hasWideDoor(now)
 	for _, t := range o.tunnels {
-		if idle := onDuty >= LinkedServers; idle != t.idle {
+		if idle := onDuty >= LinkedServers || t.Narrow && wide; idle != t.idle {
 			t.idle, t.setupAt = idle, 0
 		}
-		if t.live(now) {
+		if t.live(now) && !t.idle {
 			onDuty++
 		}
 		if t.session != nil {
@@ -314,13 +314,13 @@ func (o *Origin) Send(now unit.Instant, to netip.AddrPort, data []byte) {
 	}
 	// If no server hears the other origin, it may be frozen. Its socket then keeps the beacons, from which it learns of a takeover as it wakes.
 	unheard := data[0] == beaconByte && !slices.ContainsFunc(o.tunnels, func(t *tunnel) bool { return t.live(now) && t.HasOther })
-	// Servers whose doors are open come first. The last are preferred, since peers try the doors of the first.
+	// Servers whose doors are open and wide come first. The last are preferred, since peers try the doors of the first.
 	for _, open := range [...]bool{true, false} {
 		for _, t := range slices.Backward(o.tunnels) {
 			switch {
 			case copies == 0:
 				return
-			case !t.live(now) || t.doorOpen != open:
+			case !t.live(now) || (t.doorOpen && !t.Narrow) != open:
 			case toOrigin && (t.HasOther || unheard):
 				o.cfg.Write(t.addr, t.seal(frame{content: otherOrigin, payload: data}, byte(seat)))
 				copies--

@@ -39,6 +39,8 @@ type ServerConfig struct {
 	OpenDoor    func(Door) error
 	CloseDoor   func(Door)
 	WriteAtDoor func(door Door, to datagram.Path, data []byte)
+	// Limit, if it is set, gives the most that the server may send. Zero is no limit.
+	Limit func() unit.Rate
 	// Refused, if it is set, is told why a true origin's hello was turned down.
 	Refused func(Problem)
 }
@@ -54,6 +56,7 @@ type Server struct {
 	doors   atomic.Pointer[[]netip.AddrPort]
 	budget  atomic.Int64
 	checks  [2]unit.Bucket
+	upload  unit.Bucket // all that it sends for others
 	room    [maxPayload + Overhead]byte
 }
 
@@ -199,7 +202,7 @@ func (s *Server) take(now unit.Instant, c *caller, f frame) (door netip.AddrPort
 			door = inFamilyOf(door, c.Doors)
 		}
 		return door, f.payload
-	case s.behind(now, c.seat) != c || !c.mayReach(f.peer):
+	case s.behind(now, c.seat) != c || !c.mayReach(f.peer) || !s.withinLimit(now, f.payload):
 	case f.content == atSpare:
 		s.sendFromSpare(now, c.seat, f)
 	default:
@@ -231,7 +234,7 @@ func (s *Server) answerPing(now unit.Instant, c *caller, payload []byte) {
 		s.noteSetups()
 	}
 	shield := s.shields[c.seat]
-	r := report{Passed: shield.passed, Refused: shield.refused}
+	r := report{Passed: shield.passed, Refused: shield.refused, Narrow: s.budgetFor(c) < unit.Rate(c.Budget)}
 	r.Own = c.hosts()
 	for _, other := range slices.Backward(s.callers) {
 		if other != c && other.live(now) {
@@ -246,6 +249,9 @@ func (s *Server) answerPing(now unit.Instant, c *caller, payload []byte) {
 // passToOther takes a datagram that has the seat which it is for behind it, and puts the sender's seat there.
 func (s *Server) passToOther(now unit.Instant, from *caller, payload []byte) {
 	data, seat := payload[:len(payload)-1], Seat(payload[len(payload)-1])
+	if payload[0] != beaconByte && !s.withinLimit(now, payload) {
+		return
+	}
 	for _, c := range s.callers {
 		if c != from && c.seat == seat && (c.live(now) || payload[0] == beaconByte && now.Sub(c.heardAt) < mayBeFrozenFor) {
 			s.cfg.Write(c.path, c.seal(frame{content: otherOrigin, payload: data}, byte(from.seat)))
@@ -264,7 +270,7 @@ func (s *Server) ReceiveAtDoor(now unit.Instant, door Door, from datagram.Path, 
 		return
 	}
 	shield := s.shields[door.Seat]
-	if shield.rate = unit.Rate(c.Budget); !c.isKnock(data) && (c.Idle || !shield.admits(now, from.Remote, data)) {
+	if shield.rate = s.budgetFor(c); !c.isKnock(data) && (c.Idle || !shield.admits(now, from.Remote, data) || !s.withinLimit(now, data)) {
 		return
 	}
 	switch {

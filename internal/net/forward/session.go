@@ -144,4 +144,6 @@ type report struct {
 	// Passed and Refused count the datagrams that have come to this origin's door.
 	Passed  uint64 `cbor:"3,keyasint,omitempty"`
 	Refused uint64 `cbor:"4,keyasint,omitempty"`
+	// Narrow says that the server's own upload limit is too low for the budget.
+	Narrow bool `cbor:"6,keyasint,omitempty"`
 }
