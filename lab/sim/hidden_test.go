@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -128,5 +129,24 @@ func TestAddressesAreFoundAnywhereInAMessage(t *testing.T) {
 	s := &simulation{hidden: [2]bool{true, false}}
 	if !s.isHiddenOrigin(addr) || !s.isHiddenOrigin(inIPv6(addr)) || s.isHiddenOrigin(backupAddress) || s.isHiddenOrigin(netip.AddrPort{}) {
 		t.Error("the hidden origin's addresses are not told from others")
+	}
+}
+
+// An entry peer tells the server of the small picture before its tunnel is up. It may then be at the door of a backup that does not exist.
+// It brings no slot, like a real one until it knows the stream's rate, so it is waitlisted.
+func TestAHiddenOriginsOnlyServerGetsTheFullPictureAfterEachRestart(t *testing.T) {
+	t.Parallel()
+	for turn := range 10 {
+		r := play(t, withBothPictures(t, fmt.Sprintf(`
+			duration_s = 30
+			origin = {upload_mbps = 30, hidden = true}
+			crowd = [
+				{name = "server", count = 1, kind = "relay", in_link = 1, arrive_s = 0, upload = [{share = 1, mbps = 2.6}]},
+				{name = "entries", count = 2, in_link = 2, arrive_s = 0, upload = [{share = 1, mbps = 20}]},
+			]
+			fault = [{at_s = 8, do = "kill", who = "crowd:server", for_s = 5}, {at_s = 12.9, do = "pause", who = "origin", for_s = %.1f}]`, 0.2*float64(1+turn))), Options{})
+		if late := r.Timeline[len(r.Timeline)-2]; late.OriginMbps < 2 {
+			t.Errorf("after pause %d, the origin sends only the small picture: %+v", turn, late)
+		}
 	}
 }

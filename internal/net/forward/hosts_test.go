@@ -95,3 +95,18 @@ func TestAnOriginThatIsAloneIgnoresWhereTheServersOnceSawTheOther(t *testing.T) 
 		t.Errorf("another origin is running, and the hosts are %v", o.Hosts())
 	}
 }
+
+func TestAnOriginThatRestartsElsewhereDoesNotTakeItsEarlierRunForTheOtherOrigin(t *testing.T) {
+	w := newWorld(1, rightPass)
+	o := w.addOrigin(First)
+	w.origins = []*testOrigin{o}
+	if w.run(2 * time.Second); !slices.Equal(o.Hosts(), []netip.Addr{o.addr.Addr()}) {
+		t.Errorf("it believes that the origins are at %v", o.Hosts())
+	}
+	rival := w.addOrigin(First)
+	rival.addr, rival.process = netip.MustParseAddrPort("203.0.113.77:4000"), [processBytes]byte{77}
+	rival.random.Uint64() // or it would repeat the other's nonce
+	if w.run(2 * time.Second); !slices.Contains(rival.Hosts(), o.addr.Addr()) || !slices.Contains(o.Hosts(), rival.addr.Addr()) {
+		t.Errorf("two that run in one seat believe in %v and %v", o.Hosts(), rival.Hosts())
+	}
+}

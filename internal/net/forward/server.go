@@ -65,9 +65,10 @@ type caller struct {
 	hello
 	*session
 	setup
-	welcome []byte
-	path    datagram.Path
-	heardAt unit.Instant
+	welcome    []byte
+	path       datagram.Path
+	heardAt    unit.Instant
+	admittedAt unit.Instant
 	// knockedAt is what heardAt was when a knock last passed.
 	knockedAt unit.Instant
 	// knockedFrom is the host that its last knock over IPv4 came from.
@@ -181,6 +182,7 @@ func (s *Server) open(now unit.Instant, from datagram.Path, data []byte) (*calle
 
 // admit makes a greeted origin a caller, in place of its own earlier tunnel.
 func (s *Server) admit(now unit.Instant, c *caller) {
+	c.admittedAt = now
 	s.greeted = slices.DeleteFunc(s.greeted, func(g *caller) bool { return g == c })
 	crowded := len(s.callers) >= maxCallers
 	s.callers = slices.DeleteFunc(s.callers, func(old *caller) bool { return old.process == c.process || crowded && !old.live(now) })
@@ -238,7 +240,10 @@ func (s *Server) answerPing(now unit.Instant, c *caller, payload []byte) {
 	r.Own = c.hosts()
 	for _, other := range slices.Backward(s.callers) {
 		if other != c && other.live(now) {
-			r.Others, r.HasOther = append(r.Others, other.hosts()...), true
+			r.HasOther = true
+			if other.seat != c.seat || other.heardAt > c.admittedAt { // or else it may be this origin's own last run
+				r.Others = append(r.Others, other.hosts()...)
+			}
 		} else if other.seat != c.seat && len(r.Others) == 0 {
 			r.Others = other.hosts()
 		}
