@@ -738,23 +738,30 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a long show, a closed archive could not be listed through slow keepers](closed-long-show-fails-every-list.md)
 - [A cut away from a long exposure lost its commentary](cut-drops-an-exposures-sound.md)
 - [An origin that heard nobody confirmed its controls](cut-off-console-confirms-controls.md)
+- [A door that closed after the tunnel was up was never noticed](door-closes-later.md)
 - [Sound with no picture did not reach the export](export-lacks-archived-sound.md)
+- [A server that hid an origin sent more than its upload limit](forwarding-passes-upload-limit.md)
 - [Going back took the viewer's store for the show](going-back-takes-its-store-for-the-show.md)
 - [One hiccup a second tied a viewer to a parent that had no stream](hiccups-excuse-a-dry-parent.md)
 - [A hung camera in reserve got pictures of a break archived](hung-reserve-archives-a-break.md)
 - [A new command at an old origin undid a correction](jobs-kept-their-version.md)
 - [The manual's recipe made a film of 57 years](joined-seconds-last-decades.md)
+- [Junk, one keeper or a download at a hidden origin's doors starved its senders](junk-at-doors-starves-senders.md)
+- [A keeper at a hidden origin's site counted as a host for everybody but that origin](keeper-at-hidden-site-counts.md)
 - [A watch on a large folder missed frames with no word](large-watch-misses-frames.md)
 - [A large withdrawal let an outdated keeper bring an earlier one back](large-withdrawal-revives-an-earlier-one.md)
 - [An encoder that began behind passed for live](late-encoder-passes-for-live.md)
 - [A late takeover dropped seconds that the backup had, and counted none](late-takeover-drops-seconds.md)
 - [A slow upload lost the replay of a long show](long-replay-loses-the-show.md)
+- [An origin with a damaged record forgot that it was hidden](lost-record-forgets-hiding.md)
 - [A new broadcast in the same folder published the old one's sound](new-broadcast-publishes-old-sound.md)
 - [A new keeper waited for dead peers, and nothing was archived meanwhile](new-keeper-waits-for-dead-peers.md)
+- [`--no-backup` did not forget the backup's site](no-backup-keeps-the-backups-site.md)
 - [Once a backup had ever run, viewers gave no lost seconds back](no-give-back-after-a-backup.md)
 - [Each viewer of an older release counted as 65,536 people](old-viewer-counts-as-65536.md)
 - [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
 - [A git clone and an edited secrets.json were refused](ordinary-files-were-refused.md)
+- [A hidden origin took its own last run for the other origin](origin-takes-its-last-run-for-the-other.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
@@ -783,5 +790,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On a title card, `/played` passed over 16 s with no gap](title-card-hides-a-gap.md)
 - [A dead camera's microphone was published, though another telescope was on air](unaired-microphone-is-published.md)
 - [After the end, pages uploaded with no notice and no switch](upload-with-no-notice-after-the-end.md)
+- [A restarted server asked a door that led nowhere, for ever](waitlisted-server-keeps-a-dead-door.md)
 - [A watch passed over a folder that it could not list](watch-passes-over-an-unlisted-folder.md)
 - [A yes from before the page was connected held on the next network](yes-before-the-address.md)
