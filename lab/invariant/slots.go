@@ -168,7 +168,8 @@ func (w *Watch) fallCostSlot(s *tree.Status, earlier unit.Rate) bool {
 // uploadIsUnused reports whether the relay has no slots though its counterpart leaves it the upload for some, as when it has left its line to another viewer.
 func (w *Watch) uploadIsUnused(s *tree.Status) bool {
 	counterparts := tuning.Feed(w.counterpart.rate, w.values.SafeCost) * unit.Rate(len(w.counterpart.leases))
-	return s.SafeSlots == 0 && (w.counterpart.slots == 0 || s.Upload.Times(1-tuning.OriginReserve)-counterparts >= tuning.Feed(s.Rate, w.values.SafeCost))
+	// The counterpart is asked afresh, since it may have lost its slots in this very step, and is looked at later.
+	return s.SafeSlots == 0 && (w.counterpart.node.Status(w.now).SafeSlots == 0 || s.Upload.Times(1-tuning.OriginReserve)-counterparts >= tuning.Feed(s.Rate, w.values.SafeCost))
 }
 
 // feedsOrphans reports whether the relay has too many children because of viewers that lost their places: it took one, or a joiner on trial there did.

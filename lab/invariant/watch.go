@@ -71,7 +71,8 @@ type Watch struct {
 	refusedNeed      unit.Instant // when a viewer in need was last refused, or zero
 	overSince        unit.Instant // zero while its children fit its upload
 	fittedAt         unit.Instant // when its children last fitted its slots
-	slots            int          // its safe ones, at the last look
+	node             Node         // as of the last step
+	now              unit.Instant // of that step
 	counterpartsThen int          // the children that its counterpart had then
 	tookOrphan       bool         // since then, it has taken a viewer that had to move
 	shortages        int          // the children that it has sent away
@@ -172,7 +173,7 @@ func (w *Watch) Quit() { w.quitting = true }
 
 // Step judges what the node has done since the last call.
 func (w *Watch) Step(now unit.Instant, node Node) []Breach {
-	w.breaches = nil
+	w.breaches, w.node, w.now = nil, node, now
 	if now >= w.lookAt {
 		w.look(now, node)
 	}
@@ -202,7 +203,7 @@ func (w *Watch) judge(now unit.Instant, s *tree.Status) {
 		}
 	}
 	w.follow(s)
-	w.rate, w.slots = s.Rate, s.SafeSlots
+	w.rate = s.Rate
 	if s.Origin.Run != 0 && w.OnlyFor == nil {
 		w.room = s.SafeSlots - len(s.Children) - heldSlots
 	}
