@@ -13,6 +13,9 @@ const (
 	p256TableHash  = "a3a5d08c40939adb7c0e9e4f5b689721296130750ab4e38fe4543294c8dbbfe3"
 )
 
+// p256Package has the curve's code. That cannot work without the table, so what watching does not need of it is in neither file.
+const p256Package = "crypto/internal/fips140/nistec"
+
 // clearP256Table zeroes exactly that table. TestTheBrowserNodeHasNoUseForP256 shows that nothing reads it.
 func clearP256Table(memory []byte) {
 	if at := bytes.Index(memory, []byte(p256TableStart)); at >= 0 {

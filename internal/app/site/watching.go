@@ -21,14 +21,17 @@ var (
 		// Go's tracer, profilers and debugging aids, which nothing switches on.
 		`runtime\.(traceLocker\.[A-Z]|traceAdvance|traceThreadDestroy|initMetrics|schedtrace|checkFinalizersAndCleanups|dumpScanStats|saveblockevent|runCheckmark)`,
 		`internal/bisect\.`,
+		`runtime\.(printScavTrace|setCheckmark|allGsSnapshotSortedForGC|findMaybeRunnableGoroutines|\(\*synctestBubble\))`,
+		// FIPS mode's own random numbers, and GCM for other ciphers than AES.
+		`crypto/internal/fips140/(drbg\.(NewCounter|\(\*Counter\))|aes\.\(\*CTR\))`, `crypto/cipher\.(newGCMFallback|\(\*gcmFallback\))`,
 		// The self-tests of FIPS mode.
 		`crypto/internal/fips140/.*\.(init\.\d+\.func1|init\.func\d\.1)$`,
 		// What the runtime prints when it dies.
-		`runtime\.(print(panic|float|complex)|preprintpanics|dopanic_m|startpanic_m|traceback(others|Hexdump|1|2)?$|goroutineheader|gcDumpObject|badPointer|hexdumpWords|\(\*mspan\)\.reportZombies)`,
+		`runtime\.(panicwrap|print(panic|float|complex)|preprintpanics|dopanic_m|startpanic_m|traceback(others|Hexdump|1|2)?$|goroutineheader|gcDumpObject|badPointer|hexdumpWords|\(\*mspan\)\.reportZombies)`,
 		// This compares the types of several shared libraries.
 		`runtime\.typesEqual`,
-		// This calls a method through reflection.
-		`reflect\.callMethod`,
+		// These call a method through reflection.
+		`reflect\.(callMethod|makeMethodValue|methodReceiver|funcLayout)`,
 		// Errors are the only text that a watching page formats, and they hold only strings, errors and whole numbers.
 		`fmt\.\(\*pp\)\.(fmtFloat|fmtComplex)`, `internal/fmtsort\.Sort`,
 	)
@@ -83,6 +86,11 @@ func packModule(wasm []byte) (Files, error) {
 	first, rest, err := module.Split(uses)
 	if err != nil {
 		return nil, err
+	}
+	for i, name := range names {
+		if len(names) == len(uses) && strings.HasPrefix(name, p256Package) {
+			rest.Bodies[i] = nil
+		}
 	}
 	var packing sync.WaitGroup
 	var packedRest []byte
