@@ -232,6 +232,9 @@ func TestTheArchivePageFindsPreviewsAndZipsTheFramesOfAMoment(t *testing.T) {
 		p.press(" ")
 	}
 	p.waitText("zip", "Download 2 ticked files")
+	if command := p.text("command"); command != "" {
+		t.Errorf("two of three files are ticked, and the page offers %s", command)
+	}
 	p.look("archive-selection")
 	downloads := t.TempDir()
 	p.saveDownloadsIn(downloads)

@@ -5,6 +5,7 @@ package e2e
 // Going back plays every second that somebody has, and calls one missing only once every holder has said so.
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"umbra/lab/clockstream"
+	"umbra/lab/knownbug"
 )
 
 // playsFromFakes is a script that has the page's player go back to a second, with holders that have only the given seconds.
@@ -140,6 +142,7 @@ func TestAViewerOfTheSmallPictureGoesBackToBeforeItJoined(t *testing.T) {
 	})
 	eval[string](p, `location.hash = "#at=%d"`, moment.Add(5*time.Second).UnixMilli())
 	p.waitPast("a moment before it joined", moment)
+	p.waitText("quality-notice", "saves no data") // a program gets only the full picture from the keepers
 }
 
 // inBursts is a script that dates the page's chunks as if each four had reached the origin together.
@@ -172,4 +175,25 @@ func TestAPauseHoldsItsFrameThoughChunksCameInABurst(t *testing.T) {
 	if moved := time.Duration(eval[int64](p, "self.landed")-stopped) * time.Millisecond; moved.Abs() > 500*time.Millisecond {
 		t.Errorf("the pause moved by %v", moved)
 	}
+}
+
+func TestAPauseInAHiddenTabGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	p := openPage(t, startViewer(t, origin.Link).HTTP)
+	p.waitFresh("opening the page")
+	p.waitUntil(`document.getElementById("timeline")?.min < -2`)
+	eval[bool](p, `(Object.defineProperty(document, "hidden", {get: () => !self.seen}), !document.querySelector("video").pause())`)
+	time.Sleep(4 * time.Second)
+	eval[bool](p, `(self.seen = true, !document.querySelector("video").play())`)
+	var seen error
+	eventually(t, "the picture to go on", func() bool {
+		state := p.text("state")
+		if strings.HasPrefix(state, "Live") {
+			seen = errors.New("it went on at live")
+		}
+		return seen != nil || state == "Not live"
+	})
+	knownbug.Open(t, "A pause that begins while the tab is hidden, as by a media key, ends at the live picture.", seen)
 }

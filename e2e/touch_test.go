@@ -46,3 +46,16 @@ func TestAPhoneThatIsHeldSidewaysTakesEachTapAsItIsMeant(t *testing.T) {
 	p.tap("sound")
 	p.waitUntil("!" + video + ".muted && " + video + ".volume > 0")
 }
+
+func TestTheKeysWorkOnAKeyboardOfAnotherScript(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	p := openPage(t, startViewer(t, origin.Link).HTTP)
+	p.waitFresh("opening the page")
+	p.waitUntil(`document.getElementById("sound").checkVisibility()`)
+	eval[bool](p, `document.body.dispatchEvent(new KeyboardEvent("keydown", {key: "ь", code: "KeyM", bubbles: true}))`)
+	if eval[bool](p, `document.querySelector("video").muted`) {
+		t.Error("the key in the place of M has not turned the sound on")
+	}
+}

@@ -74,3 +74,21 @@ Each of these failed once in a whole run, at a load of about 140 on 32 cores.
 | `TestAPageThatSlowsDownShedsTheChildrenThatItStarves` | The page had shed three of four children, but the last was not seen within 2 s of live. The log had no figures. A starved browser was the guess, but the test passed four times with the browser held to one or two cores. In three of those runs the page stayed about 90% busy with one child, whose lag fell only slowly | Not mended. The test now logs those figures. Moving it to the quiet stage was undone, since nothing showed that the test is wrong |
 | `TestNoPieceIsSentTwiceWhereThatWouldNotHelp` | [An upload overrates its line](bugs/upload-overrates-its-line.md) | The rate counts only acknowledged pieces |
 | `TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks` | The test could kill the origin before it had saved any keeper. It then rightly doubts its disk, and `export` exits with 1. A copy that forces this order gave the same log | The test waits until the keepers are in the saved roster |
+
+## The tests that have failed by chance since the seventh release
+
+Three submissions in a row were refused. Every failure that was traced led to a bug of the product, or to a test's own set-up. No limit, workload or seed was changed.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestRestingKeepersAreCalledAfterATakeover` | [A new keeper waited for dead peers](bugs/new-keeper-waits-for-dead-peers.md), and [resting ones were called late](bugs/resting-keepers-are-called-late.md) | The product |
+| `TestAPageThatSlowsDownShedsTheChildrenThatItStarves` | [The page kept children that could not catch up](bugs/page-keeps-children-that-cannot-catch-up.md). It failed 1 of 8 runs before, and 0 of 50 after. | The product |
+| `TestARevokedStationStaysOut` | [An older request took over](bugs/older-post-takes-over.md) after its wait | The product |
+| `TestPagesGoBackAndReturnInEveryBrowser` | Probably [a pause after a burst of chunks](bugs/pause-moves-after-a-burst.md) | The product, and the test now runs alone |
+| `TestEveryClientOfACrowdBehindOneAddressGetsTheFile` | Perhaps [a client that counted its own pause](bugs/paused-client-blames-the-network.md). The failed run left no trace. | The product |
+| `TestNoPieceIsSentTwiceWhereThatWouldNotHelp` | [An upload overrated its line](bugs/upload-overrates-its-line.md) | The product |
+| `TestConsoleFollowsAnOriginThatComesBackChanged` | Advice about the small picture outlasted the end | The product |
+| `TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks` | The test killed the origin before it had saved any keeper | The test's set-up |
+| `TestExportHasTheSoundOfEachPause` | The origin's status lagged its own leftovers | The product |
+| `TestRealProcesses` and `e2e/carriers`, on a starved host | Probably [computers that pause](bugs/pauses-starve-children.md), which is not proved | The product, and the carriers' switch runs without the race detector |
+| `TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove`, `TestTakeoversCostViewersAndTheArchiveNothing` | **Not traced.** Each failed once at a load of over 300, and left no log. | None |

@@ -73,3 +73,10 @@ The poll now compares numbers in place of times, and the copy is gone. Their rep
 
 **This does not bring the 18 minutes nearer.** In the table above, lint, unit tests and `e2e` in turn take 23 minutes, and `quiet` takes 10 after them. A simulator that cost nothing would only leave them more processor.
 Those two chains have to shorten first. Whole runs of CI have taken 36, 31 and 31 minutes, and the last of those failed.
+
+## Taking the simulator away from the timed tests again
+
+**Problem.** With the machine 90% busy, a host that withheld half of its time left the timed tests too little, and `nice` means nothing to a host. The aim of 18 minutes was withdrawn.
+
+The simulator now runs beside lint and the unit tests only. The race detector came off `e2e/promises` and `e2e/carriers`, whose programs were never built with it, so races in those two harnesses go unseen.
+It stays on the archive's crowd test, where it checks the product's own code. Waiting for the host's steal time to fall before a stage was weighed, and not built: nothing shows that a starved host recovers within minutes.

@@ -1,7 +1,7 @@
 package tree
 
-// Load returns the number of the node's children, and whether it or they are falling behind.
-func (v *Viewer) Load() (children int, behind bool) {
+// Load returns the number of the node's children, whether any of them is falling behind it, and whether it is late itself while it has any.
+func (v *Viewer) Load() (children int, behind, late bool) {
 	children = v.down.Children.Len()
-	return children, children > 0 && (v.node.Uplink.Starved || v.down.Late)
+	return children, children > 0 && v.node.Uplink.Starved, children > 0 && v.down.Late
 }

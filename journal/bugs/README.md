@@ -732,6 +732,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin in the wrong folder warned nobody](origin-in-the-wrong-folder.md)
 - [The recipe for two origins left the first one with no feed](backup-recipe-lacks-rtmp.md)
 - [Both origins called sound off air, and one that stood by could archive none](both-origins-call-sound-off-air.md)
+- [The simulator's checker read the other picture's slots too early](checker-reads-a-stale-counterpart.md)
 - [`close` shut out the last frames of a watch on a large folder](close-cuts-off-a-large-watch.md)
 - [After an upgrade, `close` did not wait for video that the sixth release had set aside](close-forgets-earlier-aside.md)
 - [`close` named keepers that were running](close-names-keepers-that-are-up.md)
@@ -763,6 +764,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A git clone and an edited secrets.json were refused](ordinary-files-were-refused.md)
 - [A hidden origin took its own last run for the other origin](origin-takes-its-last-run-for-the-other.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
+- [The page outgrew its limits](page-outgrew-its-limits.md)
 - [A pause moved by a second](pause-moves-after-a-burst.md)
 - [A paused client blamed the network](paused-client-blames-the-network.md)
 - [Pauses made a relay overrate its line for good](pauses-overrate-a-line.md)
@@ -778,6 +780,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server moved below a home viewer, and stayed there](server-steps-down.md)
 - [A viewer that ran in short turns missed its parent's death](short-turns-hide-a-parents-death.md)
 - [A queue on a tight or stalling line published a break](slow-queue-publishes-a-break.md)
+- [Five small faults of the pages](small-faults-of-going-back.md)
 - [A viewer of the small picture knew no keeper](small-picture-knows-no-keeper.md)
 - [The stand-in stayed on air after an outage of all telescopes](stand-in-stays-after-an-outage.md)
 - [A file, or a slow camera, was taken for a queue](start-is-taken-for-a-queue.md)

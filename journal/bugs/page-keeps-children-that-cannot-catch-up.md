@@ -13,3 +13,6 @@ A factor of 1.25 was ruled out by the model: a page with six children makes up a
 **Cost.** A page that is over 55% busy, with children over 2 s behind, can keep one child fewer.
 
 **Test.** TestAPageWithNoTimeToLetItsChildrenCatchUpShedsOne replaces the expected failure. The browser's test is unchanged.
+
+**What the first form got wrong.** A reader saw that it also demanded the surplus of a page that is late itself, as when the whole tree is. Such a page has no more to send, and would have shed children just when nobody has room.
+It is now held only to its children's due, as before. TestAFullPageThatIsLateItselfKeepsChildrenThatGetTheirDue shows that.

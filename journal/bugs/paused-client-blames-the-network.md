@@ -6,7 +6,7 @@
 
 **Fix.** `race` wakes once a second anyway. If it ever wakes more than a second late and then fails, it runs again. So a failure is believed only from a try during which the process ran.
 
-**Cost.** A client that is paused for 2 s in every try never gives up.
+**Cost.** A client that is paused in every try takes six times as long to give up. The first form had no such bound, which a reader pointed out.
 
 **Test.** TestAQuestionThatFailedInThePeersOwnPauseIsAskedAgain.
 

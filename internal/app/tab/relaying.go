@@ -70,7 +70,7 @@ func (r *relaying) measure(now unit.Instant, v *pictures.Viewer) {
 		return
 	}
 	load := v.Load()
-	r.mostCopies = r.meter.Worked(processor.Work{Busy: r.busy, Span: span, Relayed: int(relayed - r.relayed), Stream: v.Full.Rate(), Booked: load.Copies, Behind: load.Behind})
+	r.mostCopies = r.meter.Worked(processor.Work{Busy: r.busy, Span: span, Relayed: int(relayed - r.relayed), Stream: v.Full.Rate(), Booked: load.Copies, Behind: load.Behind, Late: load.Late})
 	r.busy, r.measuredAt, r.relayed = 0, now, relayed
 	v.LimitCopies(r.mostCopies)
 }

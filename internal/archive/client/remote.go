@@ -26,6 +26,8 @@ const (
 	// discoverSample keepers are learnt from whoever answers first.
 	discoverSample = 32
 	maxContacts    = 256
+	// A race is run again after at most maxPausedRaces pauses, so that a process which is always held up still ends.
+	maxPausedRaces = 5
 	// Silent peers are tried again for silentTimeout, and those that fail otherwise for failureTimeout.
 	silentTimeout, failureTimeout = 8 * time.Second, 30 * time.Second
 )
@@ -219,8 +221,8 @@ func (r *Remote) learn(reply rpc.LocateReply) {
 // without an answer. It returns once it has enough answers, or half of hedgeAfter after the first.
 // A race that fails while this process is paused shows nothing about the peers, and is run again.
 func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
-	for {
-		if replies, paused, err := raceOnce(ctx, r, contacts, first, enough, ask); err == nil || !paused || ctx.Err() != nil {
+	for again := maxPausedRaces; ; again-- {
+		if replies, paused, err := raceOnce(ctx, r, contacts, first, enough, ask); err == nil || !paused || again == 0 || ctx.Err() != nil {
 			return replies, err
 		}
 	}

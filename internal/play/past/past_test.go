@@ -78,6 +78,28 @@ func TestTheStoreGivesWayOnAFullDriveAndGoesOn(t *testing.T) {
 	}
 }
 
+func TestADriveThatFreesRoomLateCostsOnlyTheOldestFile(t *testing.T) {
+	s := newStore(t)
+	for place := range 10 * fileChunks {
+		s.keep(pick(place, 1000))
+	}
+	s.free = func() int64 { return leftFree }
+	if s.keep(pick(10*fileChunks, 1000)); len(s.Seconds()) != 9*fileChunks+1 {
+		t.Errorf("of %d chunks, %d are kept", 10*fileChunks+1, len(s.Seconds()))
+	}
+}
+
+func TestAWholeSchoolThatGoesBackKeepsItsDecoders(t *testing.T) {
+	var server Server
+	const screens = 200
+	for page := range screens {
+		server.feed(fmt.Sprint(page), 1, chunk.Full, 1, nil)
+	}
+	if server.take("0") == nil {
+		t.Errorf("the first of %d pages was forgotten before its next second", screens)
+	}
+}
+
 func TestADamagedChunkIsMissing(t *testing.T) {
 	s := newStore(t)
 	s.keep(pick(1, 100))

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// maxPages is how many pages can look back at once. Each costs the memory of up to two chunks.
+	// maxPages is how many pages can look back at once, which is as many as a program plays to. Each costs the memory of up to two chunks.
 	// One more takes the place of the page that has asked for nothing for longest.
-	maxPages = 32
+	maxPages = 256
 	// A page that has asked for nothing for this long is forgotten. If it goes on, it does so at the next keyframe.
 	forgetAfter = 20 * time.Minute
 	maxPageName = 64

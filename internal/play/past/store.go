@@ -185,7 +185,8 @@ func (s *Store) Run(ctx context.Context) error {
 // keep writes a chunk if there is room. One that is left out is a second that the page names as missing.
 func (s *Store) keep(pick mixer.Pick) {
 	size := int64(pick.Size)
-	for s.exceedsBoundsWith(size) || s.free() < leftFree+size {
+	// The drive is asked only once, since some file systems free a closed file's room a moment later.
+	for fits := s.size() + s.free() - leftFree; s.exceedsBoundsWith(size) || s.size()+size > fits; {
 		if !s.dropOldestFile() {
 			return
 		}
@@ -206,6 +207,12 @@ func (s *Store) keep(pick mixer.Pick) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.kept, s.bytes = append(s.kept, kept{secondOf(pick), pick.Header, pick.Sig, pick.Entry, s.newest, offset}), s.bytes+size
+}
+
+func (s *Store) size() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
 }
 
 func (s *Store) fileChunks() int { return s.mostChunks / filesPerStore }

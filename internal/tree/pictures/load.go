@@ -7,16 +7,16 @@ type Load struct {
 	Children int
 	// Copies is the full copies that they count for, as LimitCopies counts them.
 	Copies float64
-	// Behind says that the viewer or they are falling behind.
-	Behind bool
+	// Behind says that they are falling behind the viewer, and Late that it trails the origin.
+	Behind, Late bool
 }
 
 // Load returns the present one.
 func (v *Viewer) Load() Load {
-	full, behind := v.Full.Load()
-	small, smallBehind := 0, false
+	full, behind, late := v.Full.Load()
+	small, smallBehind, smallLate := 0, false, false
 	if v.small != nil {
-		small, smallBehind = v.viewer.Load()
+		small, smallBehind, smallLate = v.viewer.Load()
 	}
-	return Load{full + small, local.Copies(full, small), behind || smallBehind}
+	return Load{full + small, local.Copies(full, small), behind || smallBehind, late || smallLate}
 }

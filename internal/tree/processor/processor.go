@@ -36,9 +36,10 @@ type Work struct {
 	Relayed int
 	// Stream is the full picture's rate.
 	Stream unit.Rate
-	// Booked is the full copies that its children count for, and Behind says that it or they are falling behind.
+	// Booked is the full copies that its children count for.
 	Booked float64
-	Behind bool
+	// Behind says that they are falling behind the page, and Late that it trails the origin.
+	Behind, Late bool
 }
 
 // Meter follows one page. The zero value is ready to use.
@@ -69,11 +70,15 @@ func (m *Meter) Worked(w Work) int {
 
 	m.shortfall = max(0, m.shortfall-w.Span.Seconds()/recovery.Seconds())
 	m.starved, m.got = m.starved+span, m.got+sent*span.Seconds()
-	if !w.Behind || max(sent, m.copies) >= w.Booked*catchUp {
+	due := 1.0 // a page that is late itself may have no more to send
+	if w.Behind {
+		due = catchUp
+	}
+	if !w.Behind && !w.Late || max(sent, m.copies) >= w.Booked*due {
 		m.starved, m.got = 0, 0
 	}
 	if m.starved >= patience && m.busy > blamedAt { // it keeps as many as can catch up on what it has been getting out
-		m.shortfall = max(m.shortfall, tuning.BrowserSlots-math.Floor(m.got/m.starved.Seconds()/catchUp))
+		m.shortfall = max(m.shortfall, tuning.BrowserSlots-math.Floor(m.got/m.starved.Seconds()/due))
 	}
 	// Children that keep up are kept, however busy the page is.
 	fitting := math.Floor((watching+m.copies)*fullAt/max(m.busy, 1e-3) - watching)

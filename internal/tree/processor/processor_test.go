@@ -125,3 +125,14 @@ func TestAPageWithNoTimeToLetItsChildrenCatchUpShedsOne(t *testing.T) {
 		}
 	}
 }
+
+// The whole tree is late, and the page's parent gives it no more than the stream's rate.
+func TestAFullPageThatIsLateItselfKeepsChildrenThatGetTheirDue(t *testing.T) {
+	var m Meter
+	w := Work{Busy: span * 58 / 100, Span: span, Relayed: tuning.Feed(stream, tuning.Default.FullCost).Times(6.05).Bytes(span), Stream: stream, Booked: 6, Late: true}
+	for range 100 {
+		if most := m.Worked(w); most != 6 {
+			t.Fatalf("it keeps %d of 6", most)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/offair"
+	"umbra/internal/tree/local"
+	"umbra/lab/knownbug"
 )
 
 const run = 7
@@ -229,4 +232,20 @@ func TestAMomentInALongExposureIsInThatExposure(t *testing.T) {
 			t.Errorf("second %v is in exposure %d, want %d", s, got, want)
 		}
 	}
+}
+
+type keepsAll struct{ Store }
+
+func (keepsAll) Keep(chunk.Picture, *chunk.Chunk, bool) bool { return true }
+
+// A page that only replays hears no bulletin, and so never learns that two origins have met and have found a second to be off air.
+func TestAReplayPassesOnOnlyWhatItCanStillVouchFor(t *testing.T) {
+	n := &Node{cfg: Config{Store: keepsAll{}}, node: new(local.Node), holdings: holdings{most: 100}}
+	n.Hold(at(5), chunk.Full, secondAt(1, 4))
+	n.Hold(at(3600), chunk.Full, secondAt(1, 8))
+	var seen error
+	if slices.Contains(n.holdings.passedOn(), 4) {
+		seen = errors.New("an hour later, with no word from anybody, it passes on a second that it fetched while that was live")
+	}
+	knownbug.Open(t, "A page that plays the replay during a split passes on seconds from off air after the origins have met.", seen)
 }

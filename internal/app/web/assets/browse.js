@@ -9,7 +9,7 @@ import { offer } from "./forms.js";
 import "./language.js";
 import { offerPreview } from "./preview.js";
 import "./replay.js";
-import { clearTicks, showSelection, tickBox } from "./selection.js";
+import { clearTicks, hasTicks, showSelection, tickBox } from "./selection.js";
 
 const PAGE_SIZE = 50;
 const TYPING_PAUSE_MS = 250;
@@ -92,13 +92,17 @@ function showFailure(error, filters) {
   showCommand();
 }
 
+/** The command goes by the filters, so beside ticks it would fetch more than they promise. */
 function showCommand() {
-  const command = archiveLink && shown?.total ? fetchCommand(archiveLink, shown.filters) : "";
+  const command = archiveLink && shown?.total && !hasTicks() ? fetchCommand(archiveLink, shown.filters) : "";
   offer("command", command);
   const what = shown?.total === 1 ? "this file" : "these files";
   write({ "command-label": `To fetch ${what} into a folder named frames, paste this into ${SHELL}:` });
   show({ "command-offer": !!command });
 }
+
+find("files", HTMLElement).addEventListener("change", showCommand);
+find("untick", HTMLElement).addEventListener("click", showCommand);
 
 /**
  * Lists the files from start after a delay, and keeps the list fresh. Asking

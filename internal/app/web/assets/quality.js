@@ -14,6 +14,8 @@ const WHY_SMALL = {
   "changing": "Changing to the full picture.",
 };
 
+const ONLY_FULL = "The replay has only the full picture, so it saves no data.";
+
 /** How long the page says why the switch has not worked. */
 const REFUSAL_MS = 8000;
 /** After the user has stopped saving data, umbra needs this long to find out whether there is a place, and whether the line carries it. */
@@ -36,13 +38,14 @@ export function asShown(status) {
   return { ...status, counters, state, lag_s: showing.lag_s, waiting_for: undefined };
 }
 
-/** @param {Omit<Showing, "lag_s"> | undefined} showing */
-export function showQuality(showing) {
-  show({ quality: !!showing && (showing.small_offered || showing.saves_data) && showing.state !== "ended" });
+/** @param {Omit<Showing, "lag_s"> | undefined} showing @param {boolean} [pastIsFull] whether the page is looking back, in the full picture */
+export function showQuality(showing, pastIsFull) {
+  const savesNothing = !!pastIsFull && !!showing?.saves_data;
+  show({ quality: savesNothing || !!showing && (showing.small_offered || showing.saves_data) && showing.state !== "ended" });
   if (!showing) return;
   setAttribute(button, "aria-pressed", String(showing.saves_data));
   setAttribute(find("quality", HTMLElement), "data-picture", showing.picture);
-  write({ "quality-notice": performance.now() - refusal.atMs < REFUSAL_MS ? refusal.text : notice(showing) });
+  write({ "quality-notice": performance.now() - refusal.atMs < REFUSAL_MS ? refusal.text : savesNothing ? ONLY_FULL : notice(showing) });
 }
 
 /** @param {Omit<Showing, "lag_s">} showing */

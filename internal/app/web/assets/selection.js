@@ -42,6 +42,8 @@ function showTicks() {
   showSelection(list.filters, list.total, list.size, list.whole);
 }
 
+export const hasTicks = () => ticked.size > 0;
+
 export function clearTicks() {
   ticked.clear();
   showTicks();

@@ -90,7 +90,7 @@ function showStage(view) {
 
   // What umbra says of the two pictures is about the live one.
   const showing = picture.variant ?? latest?.showing;
-  showQuality(back && showing ? { ...showing, why: undefined, state: showing.state === "ended" ? "ended" : "resting" } : showing);
+  showQuality(back && showing ? { ...showing, why: undefined, state: showing.state === "ended" ? "ended" : "resting" } : showing, back?.picture.isFull);
   say("state", words.label, words.tone);
   write({
     "curtain-title": words.title ?? "",
@@ -173,7 +173,8 @@ const KEYS = {
   "c": () => toggleCaptions(),
 };
 addEventListener("keydown", (event) => {
-  const act = KEYS[event.key.toLowerCase()];
+  // On a keyboard of another script, the key's place stands for its letter.
+  const act = KEYS[(/^[^\0-\x7f]$/.test(event.key) ? event.code.replace(/^Key/, "") : event.key).toLowerCase()];
   const { target } = event, takesSpace = target === video ? video.controls : target instanceof HTMLButtonElement;
   const ours = target === document.body || target instanceof Node && video.parentElement?.contains(target) && !(event.key === " " && takesSpace);
   if (!act || !ours || !operable || event.ctrlKey || event.altKey || event.metaKey) return;

@@ -116,6 +116,11 @@ export class PastPicture extends Screen {
     return last && !this.#leadIn ? Math.max(0, last.startS + last.lengthS - (this.#aimS || this.video.currentTime) - UNEVEN_S) : 0;
   }
 
+  /** Whether the last second that was fetched is of the full picture. */
+  get isFull() {
+    return this.#last?.picture === "full";
+  }
+
   get playheadMs() {
     return Number.isNaN(this.#aimMs) ? this.#source?.timeAt(this.video.currentTime) ?? NaN : this.#aimMs;
   }
