@@ -18,9 +18,9 @@ Three rules came of that:
 | Doubt a look that ends while the lead still moves | Chosen for an encoder that the origin has never had. It sets on-air seconds aside until the queue is gone, so it is only the fallback. |
 
 The epoch is not shared with the other origin. One that starts during a break, and has never had the encoder, uses the fallback.
-That leaves one case, which is a known issue: pictures of one size, on a line with under 5% to spare.
+That leaves a known issue: pictures of one size, on a line with under 5% to spare. The fallback can also miss a slow camera's queue on a tight line, since its look has only two or three pictures.
 
-An epoch can be wrong, if the encoder was started anew within a minute of its last start, and its first stamps are lost. Its pictures then seem late, until the lateness is found steady after 4 s.
+An epoch can be wrong, if the encoder was started anew within a minute of its last start, and the stamps that it lost reach past those of its last run. Its pictures then seem late, until the lateness is found steady after 4 s.
 They wait for an explanation meanwhile, and are not taken for a queue. If their sizes show that they did not wait for the line, the epoch is not used at all.
 
 ## Where accepted video or sound can be dropped
@@ -47,4 +47,4 @@ One ledger on the disk for all of these was not built. Nor was a property test o
 ## Cost
 
 An encoder that has run before it connects is looked at for 1 s in place of 0.5 s, unless its pictures' sizes prove its pace sooner. Its first chunk is whole at about the same time as before, and its test still holds that to 1.1 s.
-The origin writes `encoders.json` when an epoch has moved by a quarter of a second.
+The origin writes `encoders.json` when an epoch has moved by a quarter of a second, and every 2 s in an encoder's first minute.

@@ -44,13 +44,14 @@ func (h *holes) add(next hole) {
 	h.list = bounded.Push(h.list, next, maxHoles)
 }
 
-// fits reports whether a GOP belongs in a hole: most of it, or a second's worth.
-func (h *holes) fits(g gop) bool {
+// fits reports whether a GOP belongs in a hole: most of it, or a second's worth. wanted says that its input is the operator's choice.
+// The archive cannot judge a GOP whose date is in doubt. From before the start, only that input's is worth the operator's look.
+func (h *holes) fits(g gop, wanted bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	from, to := g[0].made, g.end()
+	from, to, ranBefore := g[0].made, g.end(), g[0].wasRunning && (wanted || g[0].unread < leastHold)
 	return slices.ContainsFunc(h.list, func(open hole) bool {
-		return open.shares(from, to) >= min(to.Sub(from)/2, time.Second) && (!open.beforeStart || g[0].wasRunning)
+		return open.shares(from, to) >= min(to.Sub(from)/2, time.Second) && (!open.beforeStart || ranBefore)
 	})
 }
 

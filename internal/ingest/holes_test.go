@@ -110,13 +110,32 @@ func TestTheTelescopeOnAirReturnsAfterAnOutageInWhichAllMustConnectAnew(t *testi
 			time.AfterFunc(3*time.Second, func() { a.stalled.Store(true) })
 			time.AfterFunc(3*time.Second+otherStops, func() { b.stalled.Store(true) })
 			time.Sleep(20 * time.Second)
-			b = r.telescope("b", 30)
+			bAgain := r.telescope("b", 30)
 			time.Sleep(3 * time.Second)
-			a = r.telescope("a", 30)
+			aAgain := r.telescope("a", 30)
 			time.Sleep(3 * time.Second)
-			r.finishTelescopes(a, b)
+			r.finishTelescopes(aAgain, bAgain)
 			if got := r.running(); got != "aba" {
 				t.Errorf("if b stops %v after a, the stream shows %s", otherStops, got)
+			}
+		})
+	}
+}
+
+func TestADoubtfulQueueFromBeforeTheStartIsSetAsideOnlyForTheChosenTelescope(t *testing.T) {
+	t.Parallel()
+	fresh, running := filmOf(t, 25, 0), filmOf(t, 20, 100)
+	for _, chosen := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, aside := newRig(t), 0
+			r.archiveLate("east")
+			r.switcher.cutOff = func([]byte) { aside++ }
+			if chosen {
+				time.AfterFunc(time.Second, func() { r.Prefer("east") })
+			}
+			r.play(encoder{"west", 0, fresh, draining(0, 1)}, encoder{"east", 2, running, stalling(draining(14, 3), 9, 2)})
+			if aside > 0 != chosen {
+				t.Errorf("chosen is %v, and %d seconds are set aside", chosen, aside)
 			}
 		})
 	}

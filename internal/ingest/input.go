@@ -44,8 +44,8 @@ type input struct {
 	late    lateTape
 	// airedFor is set when it goes off air. It is how long after its last picture on air the next input's first was made.
 	airedFor atomic.Pointer[time.Duration]
-	// epoch is when its encoder's timestamps began, if that is known. It may be from an earlier run of the origin.
-	epoch atomic.Pointer[time.Time]
+	// epoch is its encoder's, if that is known. It may be from an earlier run of the origin.
+	epoch atomic.Pointer[Epoch]
 	pulse pulse
 
 	lineMu sync.Mutex

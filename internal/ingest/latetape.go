@@ -67,7 +67,7 @@ func (sw *switcher) fillHoles(in *input, gops []gop) {
 		if sw.late == nil || !g[0].second.id.IsZero() { // a sender offers its own
 			return
 		}
-		if !sw.holes.fits(g) {
+		if !sw.holes.fits(g, sw.wanted.Load() == in) {
 			g = nil
 		}
 		t.waiting = append(t.waiting, g)

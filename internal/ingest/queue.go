@@ -273,7 +273,7 @@ func (s *session) endLook(why lookEnd) {
 	isFile := !q.wasRunning && (why == hungUp || q.found > maxQueued || why == outwaited && !hasLine) || s.recording
 	q.beganCalm = why == drained
 	q.dated = why == drained || !q.ahead && !isFile && (q.found <= leastHold || q.wasRunning && q.found <= maxQueued)
-	q.undrained = q.wasRunning && why != drained && !q.ahead && q.seemsUndrained()
+	q.undrained = q.wasRunning && why != drained && !q.ahead && q.seemsUndrained(why)
 	if q.settled = why == notLookedAt || why == hungUp && !q.undrained || !hasLine || isFile; isFile {
 		q.found = 0
 	}

@@ -20,11 +20,17 @@ type queuedPicture struct {
 }
 
 // seemsUndrained reports whether the last pictures of a look were still gaining, or waiting for the line.
-func (q *queue) seemsUndrained() bool {
-	if len(q.pictures) == 0 {
+func (q *queue) seemsUndrained(why lookEnd) bool {
+	n := len(q.pictures)
+	if n < 2 {
 		return false
 	}
-	return q.gainedWithin(2*calmFor, q.pictures[len(q.pictures)-1].at) || q.lead.most-q.lead.now > leastHold || q.pacer() == pacedByBytes
+	gain := func(i int) time.Duration { return q.pictures[i].lead - q.pictures[i-1].lead }
+	if step := gain(n-1) + q.pictures[n-1].at.Sub(q.pictures[n-2].at); step >= leastRest {
+		// A slow camera is silent by nature, and its first picture has usually waited for the connection.
+		return why != fellSilent && n > 2 && gain(n-1) > leastGain && gain(n-2) > leastGain
+	}
+	return q.gainedWithin(2*calmFor, q.pictures[n-1].at) || q.lead.most-q.lead.now > leastHold || q.pacer() == pacedByBytes
 }
 
 func (q *queue) gainedWithin(span time.Duration, of time.Time) bool {

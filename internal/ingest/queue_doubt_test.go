@@ -164,3 +164,56 @@ func TestAnUnknownEncodersQueueOfEqualPicturesOnAFullLinePassesForNoYoungerThanI
 	})
 	knownbug.Open(t, "An origin can take an encoder's queue for live video if it has never had that encoder, the line is within 5% of the stream's rate, and all pictures are of one size.", seen)
 }
+
+// exposures returns a picture every 2 s. The times that connect asks for count 25 of them to a second.
+func exposures(t *testing.T, firstStamp int) []byte {
+	return encode(t, fmt.Sprintf("-f lavfi -i color=s=32x32:r=1/2 %s-tune zerolatency -g 1 -t 16 -output_ts_offset %d", x264, firstStamp))
+}
+
+func TestASlowCameraWhoseFirstPictureHasWaitedIsInNoDoubt(t *testing.T) {
+	t.Parallel()
+	film := exposures(t, 100)
+	for _, waited := range []float64{0.7, 1.2, 1.9} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.connect("", film, func(second float64) float64 { return max(0, second*25*2-waited) })
+			for i, m := range r.made() {
+				if m.start.Unread > leastHole {
+					t.Errorf("after a wait of %.1f s, exposure %d may be from a queue: %+v", waited, i, m.start)
+					return
+				}
+			}
+		})
+	}
+}
+
+func TestAnEpochIsNotGivenToAnEncoderWhoseTimestampsHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	before, after := filmOf(t, 20, 0), evenFilm(t, 4, 4)
+	synctest.Test(t, func(t *testing.T) {
+		first := newRig(t)
+		first.connect("", before, draining(0, 1))
+		time.Sleep(8 * time.Second)
+		r, began := restartedRig(t, first), time.Now()
+		r.connect("", after, draining(0, 1))
+		if early := began.Sub(r.made()[0].start.Made); early > noticeable {
+			t.Errorf("its first second is dated %v too early", early)
+		}
+	})
+}
+
+func TestKeyframesThatAreLongOnTheLineLeaveNoDoubtForGood(t *testing.T) {
+	t.Parallel()
+	film := filmOf(t, 24, 0)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		// Every other keyframe takes 1.7 s, and the pictures behind it come with it.
+		r.connect("", film, func(second float64) float64 { return max(second, float64(int(second/2))*2+1.7) })
+		for i, m := range r.made()[14:] {
+			if m.start.Doubt > noticeable {
+				t.Errorf("second %d is in doubt: %+v", 14+i, m.start)
+				return
+			}
+		}
+	})
+}

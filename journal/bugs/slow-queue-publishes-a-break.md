@@ -10,6 +10,9 @@ The slicer dropped a doubtful second uncounted if the break was over a minute lo
 
 **Wrong turns.** The doubt first ended when the lead had not risen for 4 s, which a stall of 6 s also brings about. It now needs 4 s of pictures that are on time.
 
+An outside test of this fix found three faults in it. A slow camera was always in doubt, since its second picture gains on a first that has waited for the connection. A restarted encoder got its last run's epoch, so that now says how far the stamps had got.
+And the doubtful queue of a telescope that was never on air was set aside as owed. Their tests are TestASlowCameraWhoseFirstPictureHasWaitedIsInNoDoubt, TestAnEpochIsNotGivenToAnEncoderWhoseTimestampsHaveGoneBack and TestADoubtfulQueueFromBeforeTheStartIsSetAsideOnlyForTheChosenTelescope.
+
 **Tests.** TestAQueueHasItsTrueDatesAfterARestart, TestNoPictureOfAnUnknownEncodersQueuePassesForYoungerThanItIs, TestWhatOnlyMayHaveWaitedSinceATimeOffAirIsNeverDroppedUncounted and TestATakeoverSetsAsideWhatMayBeAQueueFromOffAir.
 
 **Cost.** Such a look lasts up to half a second longer. One case stays a known issue.
