@@ -140,9 +140,11 @@ func TestAViewerOfTheSmallPictureGoesBackToBeforeItJoined(t *testing.T) {
 		viewer.getJSON("/status", &s)
 		return strings.Contains(s.Archive.Link, "/keepers/")
 	})
+	// A program gets only the full picture from the keepers, and says so until it comes to its own seconds.
+	eval[bool](p, `!!setInterval(() => (self.warned ||= document.getElementById("quality-notice").textContent.includes("saves no data")), 50)`)
 	eval[string](p, `location.hash = "#at=%d"`, moment.Add(5*time.Second).UnixMilli())
 	p.waitPast("a moment before it joined", moment)
-	p.waitText("quality-notice", "saves no data") // a program gets only the full picture from the keepers
+	p.waitUntil("self.warned")
 }
 
 // inBursts is a script that dates the page's chunks as if each four had reached the origin together.

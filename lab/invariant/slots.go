@@ -165,7 +165,8 @@ func (w *Watch) fallCostSlot(s *tree.Status, earlier unit.Rate) bool {
 	return slots(earlier, w.values.SafeCost) > slots(s.Upload, w.values.SafeCost) || slots(earlier, w.values.FullCost) > slots(s.Upload, w.values.FullCost)
 }
 
-// uploadIsUnused reports whether the relay has no slots though its counterpart leaves it the upload for some, as when it has left its line to another viewer.
+// uploadIsUnused needs a counterpart that has had a step, as any that has a lease has.
+// It reports whether the relay has no slots though its counterpart leaves it the upload for some, as when it has left its line to another viewer.
 func (w *Watch) uploadIsUnused(s *tree.Status) bool {
 	counterparts := tuning.Feed(w.counterpart.rate, w.values.SafeCost) * unit.Rate(len(w.counterpart.leases))
 	// The counterpart is asked afresh, since it may have lost its slots in this very step, and is looked at later.

@@ -55,6 +55,8 @@ export class PastPicture extends Screen {
   #leadIn;
   /** The second that was placed last. @type {Second & {lengthS: number, startS: number, offsetS: number} | undefined} */
   #last;
+  /** Where the last second of the full picture that was placed ends. */
+  #fullUntilS = 0;
   #failures = 0;
   /** What to say when the video gets to a position. @type {(Note & {atS: number})[]} */
   #notes = [];
@@ -88,7 +90,7 @@ export class PastPicture extends Screen {
   go(atMs, paused, chunkMs) {
     const seek = ++this.#seek;
     [this.#aimMs, this.#aimS, this.#notes, this.#note, this.#trouble, this.#fedAtMs] = [atMs, NaN, [], undefined, "", performance.now()];
-    [this.#leadIn, this.#last] = [[], undefined];
+    [this.#leadIn, this.#last, this.#fullUntilS] = [[], undefined, 0];
     this.#source = new VideoSource(this.video, (failed) => {
       if (seek !== this.#seek) return;
       this.failed ||= failed;
@@ -116,9 +118,9 @@ export class PastPicture extends Screen {
     return last && !this.#leadIn ? Math.max(0, last.startS + last.lengthS - (this.#aimS || this.video.currentTime) - UNEVEN_S) : 0;
   }
 
-  /** Whether the last second that was fetched is of the full picture. */
+  /** Whether the video is playing the full picture, or has some of that ahead. */
   get isFull() {
-    return this.#last?.picture === "full";
+    return this.video.currentTime < this.#fullUntilS;
   }
 
   get playheadMs() {
@@ -177,6 +179,7 @@ export class PastPicture extends Screen {
     const note = last ? noteBetween(last, second) : atMs && aimIntoS < -UNEVEN_S ? this.#notThere(second) : undefined;
     if (note && aimIntoS < 0) this.#notes.push({ ...note, atS: startS });
     if (second.maybeOffAir && aimIntoS < lengthS) this.#notes.push({ ...MAYBE_OFF_AIR, atS: startS });
+    if (second.picture === "full") this.#fullUntilS = startS + lengthS;
     this.#last = { ...second, lengthS, startS, offsetS };
     this.#source?.keepFrom(this.video.currentTime - BEHIND_S);
     if (!this.#leadIn) return this.#source?.add(segment, offsetS);
