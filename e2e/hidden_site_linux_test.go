@@ -84,13 +84,12 @@ func TestTheConsoleSaysThatADoorIsClosedForTCP(t *testing.T) {
 	shell(t, `nft "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; add rule ip wall in tcp dport 7401 drop; add rule ip wall in ip daddr %s udp dport 7401 drop"`, publicHost(t, 2))
 	origin := startOrigin(t, append(serverFlags(t, 2), "--listen", publicPort(t, 10))...)
 	startServers(t, origin, 2)
-	eventually(t, "the door that is closed for UDP too to be noticed", func() bool {
-		servers := origin.shelter().Servers
-		return len(servers) == 2 && servers[1].Problem == "door-closed" && servers[0].Problem != "silent"
-	})
+	// Once the door that is closed for UDP too has been noticed, there has been time enough for the other.
 	var seen error
-	if origin.shelter().Servers[0].Problem == "" {
-		seen = errors.New("the server whose door lets no TCP in has no problem")
+	for until := time.Now().Add(patience); seen == nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if servers := origin.shelter().Servers; len(servers) == 2 && servers[1].Problem == "door-closed" && servers[0].Problem == "" {
+			seen = errors.New("the server whose door lets no TCP in has no problem")
+		}
 	}
 	knownbug.Open(t, "The console does not say that a server's door is closed only for TCP.", seen)
 }

@@ -9,3 +9,6 @@ That alone would leave senders at a door that answers and cannot carry them. So 
 TestAServerForwardsNoMoreThanItsLimitInAnySecond and TestANarrowServersDoorIsUsedOnlyWhileNoWideOneIsOpen cover it.
 
 **Cost.** If all servers are too narrow for the senders, viewers now lose seconds where the limit was broken before.
+
+**Still open,** from a review by reading, and with no test. Both doors and both directions share the bucket with no precedence, so load at one door can drop a sender's packets at the other.
+A narrow door also rests when the wide one is closed for TCP, since the knock tests only UDP.
