@@ -132,6 +132,7 @@ describes the product as it is today.
 - [The second pass over the fifth release's bugs](second-pass-after-the-fifth-release.md)
 - [The third pass over the fifth release's bugs](third-pass-after-the-fifth-release.md)
 - [The fourth pass over the fifth release's bugs](fourth-pass-after-the-fifth-release.md)
+- [The first pass over the seventh release's bugs](first-pass-after-the-seventh-release.md)
 - [The promises, listed and checked from outside](promises-from-outside.md), and [the new ones under load and faults](record-of-the-new-promises.md)
 - [A breach is no exception](breaches-and-exceptions.md)
 - [The lab's switch](lab-switch.md), [the lab on many machines](lab-machines.md), [the crowd on them](crowd-on-machines.md), and [hundreds of real pages](pages-on-machines.md)

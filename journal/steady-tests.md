@@ -91,4 +91,7 @@ Three submissions in a row were refused. Every failure that was traced led to a 
 | `TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks` | The test killed the origin before it had saved any keeper | The test's set-up |
 | `TestExportHasTheSoundOfEachPause` | The origin's status lagged its own leftovers | The product |
 | `TestRealProcesses` and `e2e/carriers`, on a starved host | Probably [computers that pause](bugs/pauses-starve-children.md), which is not proved | The product, and the carriers' switch runs without the race detector |
+| `TestASplitAudienceGoesOnAndMeetsAgain`, in one of two runs with 30% of the time withheld | [`add` crawls on a computer that pauses](bugs/add-crawls-on-a-pausing-computer.md) | **None yet** |
+| `TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave`, once at a load of 80 | Probably a keeper of the link that gets only half a second to answer. That is a known issue, with an expected failure. | **None yet** |
+| `TestTheConsoleSaysWhyServers…`, in one run of six | A restarted server asked the absent backup's door for ever | The product |
 | `TestRevokeIsNotSureWhileAKeeperHasNotHeardOfTheOriginsMove`, `TestTakeoversCostViewersAndTheArchiveNothing` | **Not traced.** Each failed once at a load of over 300, and left no log. | None |

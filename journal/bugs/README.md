@@ -719,6 +719,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The origin uploaded held seconds that its keepers still had](uploading-what-keepers-have.md)
 - [An older POST /source took over from a newer one](older-post-takes-over.md)
 - [A caller that had given up was let in after its wait](abandoned-caller-acts-after-its-wait.md)
+- [`add` crawls on a computer that pauses](add-crawls-on-a-pausing-computer.md)
 - [The archive's calls changed, and their version did not](archive-calls-changed-without-a-version.md)
 - [The Archive page wrote its offer of the replay once](archive-page-offers-an-old-replay.md)
 - [A backup guessed from its link whether to hide](backup-guesses-whether-to-hide.md)
