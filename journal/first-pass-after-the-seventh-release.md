@@ -42,7 +42,8 @@ The two who attacked the fixes found eight bugs, of which seven were regressions
 
 - `e2e/promises` was not run five times in a row. With 30% of its time withheld, it passed once and [failed once](bugs/add-crawls-on-a-pausing-computer.md).
 - The first whole run of CI, on 5bac85ea, failed in five tests: a stale line of `switches.txt`, a race in a new test, the checker above, and [two limits of the page's size](bugs/page-outgrew-its-limits.md).
+- The second, on 63066264, failed in one test, because [a restarted origin doubted its own slots](bugs/origin-doubts-its-own-slots.md). It was stopped in its last stage. The fix came after the time for changes, and no tester has tried to break it.
 - About twenty open bugs have only a sentence in the known issues, and no expected failure. Most were seen once, or need a long run.
 - TestAnItemIsListedWhileOneHolderIsUpBesideHiddenOrigins is a large test that CI leaves out. Its seed has been dealt anew, and 84 others did not show its bug, so it now fails as "no longer shows". Nothing has fixed that bug.
 - Some tests were not seen to fail: those of a lost record, a server's limit and a keeper at a hidden origin's site, that of a late page's children, that of other keyboards, and a few of new functions. Their scripts were, where they have one.
-- The load was over 60 for several spells, and reached 139 once.
+- The load was over 60 for several spells, and reached 139 and 202.

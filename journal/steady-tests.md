@@ -90,6 +90,7 @@ Three submissions in a row were refused. Every failure that was traced led to a 
 | `TestConsoleFollowsAnOriginThatComesBackChanged` | Advice about the small picture outlasted the end | The product |
 | `TestAnEndWithTheBackupOffCastsNoDoubtOnItsEarlierChunks` | The test killed the origin before it had saved any keeper | The test's set-up |
 | `TestExportHasTheSoundOfEachPause` | The origin's status lagged its own leftovers | The product |
+| `TestTheSmallPictureKeepsThePromisesThroughFaults`, in about one run of 200 | [A restarted origin doubted its own slots](bugs/origin-doubts-its-own-slots.md) | The product |
 | `TestRealProcesses` and `e2e/carriers`, on a starved host | Probably [computers that pause](bugs/pauses-starve-children.md), which is not proved | The product, and the carriers' switch runs without the race detector |
 | `TestASplitAudienceGoesOnAndMeetsAgain`, in one of two runs with 30% of the time withheld | [`add` crawls on a computer that pauses](bugs/add-crawls-on-a-pausing-computer.md) | **None yet** |
 | `TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave`, once at a load of 80 | Probably a keeper of the link that gets only half a second to answer. That is a known issue, with an expected failure. | **None yet** |

@@ -763,6 +763,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Each viewer of an older release counted as 65,536 people](old-viewer-counts-as-65536.md)
 - [One server that could not reach the keepers stopped a hidden origin's archive](one-server-stops-a-hidden-archive.md)
 - [A git clone and an edited secrets.json were refused](ordinary-files-were-refused.md)
+- [A restarted origin kept its own slots from joiners for 20 s](origin-doubts-its-own-slots.md)
 - [A hidden origin took its own last run for the other origin](origin-takes-its-last-run-for-the-other.md)
 - [A slow page kept children that could not catch up](page-keeps-children-that-cannot-catch-up.md)
 - [The page outgrew its limits](page-outgrew-its-limits.md)

@@ -320,7 +320,9 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 	j := q.joiner
 	if q.Gate != nil {
 		for _, tag := range q.ask.Failed {
-			q.Subtree.Pool.Failed(q.now, tag)
+			if tag != q.Node.ID.Tag() { // the joiner has just reached this origin, so that failure is over
+				q.Subtree.Pool.Failed(q.now, tag)
+			}
 		}
 		q.Gate.greet(q.now, w, &j)
 		closed, admits = q.Gate.judge(q.now, q.Subtree.Pool.Stock(), j)
