@@ -36,6 +36,8 @@ The two who attacked the fixes found eight bugs, of which seven were regressions
 | Two expected failures | The slow page's and the long exposure's are assertions now. |
 | TestTheShareOfEstablishedPeersCarriesEveryTelescope | It is TestTheSendersShareCarriesEveryTelescope, with the same share and limit. |
 | TestTheArchivePageFindsPreviewsAndZipsTheFramesOfAMoment | It has one more assertion. |
+| TestAViewerOfTheSmallPictureGoesBackToBeforeItJoined | **Loosened** by b42f6209. This new test takes the notice at any moment, where it wanted it after the landing, so it probably does not guard that commit's fix. It should look when the video lands. |
+| TestTheConsoleSaysThatADoorIsClosedForTCP | **Loosened** by a24dd961. This expected failure takes any reading within 45 s, where two readings raced. A broken set-up now fails it as "no longer shows". |
 | Set-up only | `compat_test.go`, `station/add_test.go`, `membership/replicate_test.go`, the world of `forward`'s tests, and one line of `switches.txt` |
 
 ## Rules that were not met
@@ -43,6 +45,7 @@ The two who attacked the fixes found eight bugs, of which seven were regressions
 - `e2e/promises` was not run five times in a row. With 30% of its time withheld, it passed once and [failed once](bugs/add-crawls-on-a-pausing-computer.md).
 - The first whole run of CI, on 5bac85ea, failed in five tests: a stale line of `switches.txt`, a race in a new test, the checker above, and [two limits of the page's size](bugs/page-outgrew-its-limits.md).
 - The second, on 63066264, failed in one test, because [a restarted origin doubted its own slots](bugs/origin-doubts-its-own-slots.md). It was stopped in its last stage. The fix came after the time for changes, and no tester has tried to break it.
+- A second reader found the two loosened tests above after the time for changes, so they are not mended.
 - About twenty open bugs have only a sentence in the known issues, and no expected failure. Most were seen once, or need a long run.
 - TestAnItemIsListedWhileOneHolderIsUpBesideHiddenOrigins is a large test that CI leaves out. Its seed has been dealt anew, and 84 others did not show its bug, so it now fails as "no longer shows". Nothing has fixed that bug.
 - Some tests were not seen to fail: those of a lost record, a server's limit and a keeper at a hidden origin's site, that of a late page's children, that of other keyboards, and a few of new functions. Their scripts were, where they have one.

@@ -16,4 +16,7 @@ The first guess was the pause of a viewer that saves data, since the first victi
 **Test.** TestAnOriginGivesOutItsSlotsThoughJoinersReportThatItFailedThem. The test that found it then passed 300 of 300 runs, which alone would prove little at that rate.
 Over 10 s passed from a viewer's start to its first picture in 22 of 3,050 starts before, and in 12 of 4,781 after. That includes the seconds in which no origin ran.
 
+**Still open,** from a review by reading, and with no test. Reports do not expire and do not name who made them, so a healthy relay that starved while the origin was down can be doubted in the same way, and one question can have any relay doubted.
+An origin whose own line is choked now offers its slots until it notices that itself.
+
 **Not traced.** At a load of 200, the program of 7160eb49 failed the same test in 3 of 200 runs, with a viewer that had no picture in its first 15 s.
